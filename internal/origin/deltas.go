@@ -100,8 +100,10 @@ func (p *publication) addDeltas(ctx context.Context, changes *changeset.Set) err
 	p.result.PendingDeltaCount = len(slices.DeleteFunc(slices.Clone(p.deltaOutcome.Pending),
 		func(pending deltaplan.PendingDelta) bool { return pending.IsAlternative }))
 	for _, packagePath := range slices.Sorted(maps.Keys(p.deltaOutcome.WithdrawnHashes)) {
-		p.addWarning("the delta of %s is withdrawn and was omitted; 'pkgswarm withdraw --undo %s' ends that",
-			packagePath, p.deltaOutcome.WithdrawnHashes[packagePath])
+		for _, contentHash := range p.deltaOutcome.WithdrawnHashes[packagePath] {
+			p.addWarning("the delta of %s is withdrawn and was omitted; 'pkgswarm withdraw --undo %s' ends that",
+				packagePath, contentHash)
+		}
 	}
 	return cmp.Or(err, ctx.Err())
 }

@@ -3,7 +3,8 @@
 //	.pkgswarm/deltas/TARGET-BASE-INSTALLED
 //	.pkgswarm/deltas/TARGET-vFORMAT-BASE-INSTALLED
 //
-// The second form is for the formats after 1, so that a peer does not download what it cannot read.
+// The second form is for the formats after 1, so that a peer does not download what it cannot read. Their later
+// segments have the same path with a suffix.
 // A path holds all that a peer needs to select a delta, so the index format has no field for deltas, and a peer
 // that does not know them sees ordinary files. docs/reference/formats.md describes the fields.
 package deltapath
@@ -43,6 +44,23 @@ type Name struct {
 	Installed ShortHash
 	// Format is the version of the delta format. Zero stands for 1.
 	Format int
+	// Segment is the index of the file among those of its delta, below [index.MaxDeltaSegmentCount].
+	Segment int
+}
+
+var segmentSuffixes = [index.MaxDeltaSegmentCount]string{"", "-hints", "-docs"}
+
+// FormatSegmentPath returns the path of a segment of the delta whose first segment is at firstPath.
+func FormatSegmentPath(firstPath string, segment int) string {
+	return firstPath + segmentSuffixes[segment]
+}
+
+// CutSegment is the inverse of [FormatSegmentPath].
+func CutSegment(archivePath string) (firstPath string, segment int) {
+	for segment = len(segmentSuffixes) - 1; !strings.HasSuffix(archivePath, segmentSuffixes[segment]); {
+		segment--
+	}
+	return strings.TrimSuffix(archivePath, segmentSuffixes[segment]), segment
 }
 
 // Path returns the delta's path in the archive.
@@ -51,7 +69,7 @@ func (n Name) Path() string {
 	if n.Format > 1 {
 		formatField = fmt.Sprintf("v%d-", n.Format)
 	}
-	return fmt.Sprintf("%s%x-%s%s-%x", Prefix, n.Target, formatField, n.Base, n.Installed)
+	return fmt.Sprintf("%s%x-%s%s-%x%s", Prefix, n.Target, formatField, n.Base, n.Installed, segmentSuffixes[n.Segment])
 }
 
 // FormatTargetPrefix returns the common prefix of the paths of the deltas that rebuild target.
@@ -73,6 +91,7 @@ func Parse(archivePath string) (Name, bool) {
 	if !hasPrefix {
 		return name, false
 	}
+	fields, name.Segment = CutSegment(fields)
 	if target, rest, hasFormat := strings.Cut(fields, "-v"); hasFormat {
 		format, bases, _ := strings.Cut(rest, "-")
 		name.Format, _ = strconv.Atoi(format) // Another text fails the final comparison.

@@ -10,7 +10,8 @@ import (
 func TestParseAcceptsOnlyFormattedPaths(t *testing.T) {
 	target := index.Hash{0xab, 1}
 	name := Name{Target: Shorten(target), Base: index.Hash{2}, Installed: HashIdentity("bash", "5.2-1", "amd64")}
-	for _, name.Format = range []int{12, 2, 1} {
+	for _, name.Format = range []int{12, 3, 2, 1} {
+		name.Segment = (name.Format - 1) % index.MaxDeltaSegmentCount
 		path := name.Path()
 		if actual, isValid := Parse(path); !isValid || actual != name {
 			t.Errorf("path %s: expected %v, actual %v, %t", path, name, actual, isValid)

@@ -5,12 +5,15 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 const (
 	lateDeltaKind = "late-delta"
 	// MaxLateDeltaSize is the size limit of a signed [LateDelta].
-	MaxLateDeltaSize = 256
+	MaxLateDeltaSize = 320
+	// MaxDeltaSegmentCount limits the files of one package delta.
+	MaxDeltaSegmentCount = 3
 	// lateKeyBit is the highest set bit of the key of a late delta. Piece numbers stay far below it.
 	lateKeyBit = 1 << 62
 )
@@ -30,19 +33,37 @@ func DeriveLateKey(contentHash Hash) BlobKey {
 	return BlobKey(binary.BigEndian.Uint64(contentHash[:])>>2 | lateKeyBit)
 }
 
+// DeltaSegments holds the files of one package delta. An absent one is zero, and the first is absent only if all are.
+type DeltaSegments [MaxDeltaSegmentCount]Blob
+
+// ListBlobs returns the segments that are present.
+func (s DeltaSegments) ListBlobs() []Blob {
+	return slices.DeleteFunc(s[:], func(blob Blob) bool { return blob.Size == 0 })
+}
+
+// SumSizes returns the size of the whole delta.
+func (s DeltaSegments) SumSizes() (size int64) {
+	for _, blob := range s {
+		size += blob.Size
+	}
+	return size
+}
+
 // LateDelta is the result of a package delta that an index lists as pending. It holds in every generation.
 type LateDelta struct {
 	ID DeltaID
-	// Blob has the key of [DeriveLateKey]. It is zero if the origin has no such delta.
-	Blob
+	// Segments have the keys of [DeriveLateKey]. It is zero if the origin has no such delta.
+	Segments DeltaSegments
 }
 
 // SignLateDelta returns the input of [Swarm.VerifyLateDelta].
 func (s *Swarm) SignLateDelta(signingKey ed25519.PrivateKey, result LateDelta) []byte {
 	payload := encoder{data: binary.BigEndian.AppendUint64(nil, uint64(result.ID))}
-	payload.writeBool(result.Size > 0)
-	if result.Size > 0 {
-		writeContent(&payload, &payload, result.Blob)
+	for _, segment := range result.Segments {
+		payload.writeBool(segment.Size > 0)
+		if segment.Size > 0 {
+			writeContent(&payload, &payload, segment)
+		}
 	}
 	return s.signDocument(lateDeltaKind, signingKey, payload.data)
 }
@@ -54,9 +75,11 @@ func (s *Swarm) VerifyLateDelta(signingKey PublicKey, document []byte) (LateDelt
 		var id [8]byte
 		input.readFixed("delta ID", id[:])
 		result := LateDelta{ID: DeltaID(binary.BigEndian.Uint64(id[:]))}
-		if input.readBool("content flag") {
-			result.Blob = readContent(&input, &input)
-			result.Key = DeriveLateKey(result.SHA256)
+		for segmentIndex := range result.Segments {
+			if segment := &result.Segments[segmentIndex]; input.readBool("segment flag") {
+				*segment = readContent(&input, &input)
+				segment.Key = DeriveLateKey(segment.SHA256)
+			}
 		}
 		return result, input.checkEnd()
 	})

@@ -11,13 +11,13 @@ func TestLateDeltaVerifiesOnlyUnchangedAndUsesNoPieceNumber(t *testing.T) {
 	swarm, key := &Swarm{Name: "example"}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	largest := Blob{Size: MaxBlobSize, SHA256: Hash(bytes.Repeat([]byte{0xff}, 32)), PieceRoot: Hash{2}}
 	for _, blob := range []Blob{{}, {Size: 1}, largest} {
-		expected := LateDelta{ID: DeriveDeltaID("path"), Blob: blob}
 		if blob.Size > 0 {
-			expected.Key = DeriveLateKey(blob.SHA256)
-			if !expected.Key.IsNumbered() || expected.Key < 1<<53 {
-				t.Errorf("key %d: expected one above all piece numbers and below the unnumbered objects", expected.Key)
+			blob.Key = DeriveLateKey(blob.SHA256)
+			if !blob.Key.IsNumbered() || blob.Key < 1<<53 {
+				t.Errorf("key %d: expected one above all piece numbers and below the unnumbered objects", blob.Key)
 			}
 		}
+		expected := LateDelta{ID: DeriveDeltaID("path"), Segments: DeltaSegments{blob, blob, blob}}
 		document := swarm.SignLateDelta(key, expected)
 		actual, err := swarm.VerifyLateDelta(DerivePublicKey(key), document)
 		id, idErr := ReadLateDeltaID(document)

@@ -239,11 +239,11 @@ func ListSiblingPairs(packages []index.Entry) (pairs []Pair) {
 	return pairs
 }
 
-// groupDeltas maps each target to its deltas.
+// groupDeltas maps each target to the first segments of its deltas.
 func (i *Inventory) groupDeltas() map[deltapath.ShortHash][]index.Entry {
 	deltas := map[deltapath.ShortHash][]index.Entry{}
 	for _, entry := range i.Deltas {
-		if name, isValid := deltapath.Parse(entry.Path); isValid {
+		if name, isValid := deltapath.Parse(entry.Path); isValid && name.Segment == 0 {
 			deltas[name.Target] = append(deltas[name.Target], entry)
 		}
 	}
@@ -353,7 +353,7 @@ func (i *Inventory) ListObsoletePaths(pendingPairs []Pair) (paths []string) {
 		markChains(pair.Base.SHA256, pair.Target.Size)
 	}
 	for _, entry := range i.Deltas {
-		if !isUsed[entry.Path] {
+		if firstPath, _ := deltapath.CutSegment(entry.Path); !isUsed[firstPath] {
 			paths = append(paths, entry.Path)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"maps"
 	"os"
@@ -71,8 +70,8 @@ type AddedDelta struct {
 type Outcome struct {
 	Added   []AddedDelta
 	Pending []PendingDelta
-	// WithdrawnHashes maps the path of a package that is not withdrawn to the hash of its omitted delta, which is.
-	WithdrawnHashes map[string]index.Hash
+	// WithdrawnHashes maps the path of a package that is not withdrawn to the hashes of its omitted deltas, which are.
+	WithdrawnHashes map[string][]index.Hash
 }
 
 // StartBuilds queues the deltas that the catalog's generation lacks after changes.
@@ -120,6 +119,19 @@ func (p *Planner) readInventory(
 			unusablePaths = append(unusablePaths, record.Path)
 		}
 	}
+	// A delta is built again as a whole.
+	isUnusable := map[string]bool{}
+	for _, unusablePath := range unusablePaths {
+		firstPath, _ := deltapath.CutSegment(unusablePath)
+		isUnusable[firstPath] = true
+	}
+	inventory.Deltas = slices.DeleteFunc(inventory.Deltas, func(entry index.Entry) bool {
+		firstPath, _ := deltapath.CutSegment(entry.Path)
+		if isUnusable[firstPath] {
+			unusablePaths = append(unusablePaths, entry.Path)
+		}
+		return isUnusable[firstPath]
+	})
 	return inventory, unusablePaths, nil
 }
 
@@ -151,10 +163,7 @@ func (p *Planner) queueDeltas(ctx context.Context, inventory *deltabuild.Invento
 func (p *Plan) RequeueCorrupt() {
 	for _, pair := range p.pairs {
 		// AddFinished reports any other error.
-		_, _ = p.planner.Builder.ImportResult(pair, func(content io.Reader, size int64) (index.Blob, error) {
-			blob, _, err := index.HashBlob(content, size)
-			return blob, err
-		})
+		_, _ = p.planner.Builder.ImportResult(pair, deltabuild.HashContent)
 	}
 }
 
@@ -167,71 +176,82 @@ func (p *Plan) ListPending() (pending []PendingDelta) {
 	return pending
 }
 
-// ImportFunc stores content. It is safe for concurrent use.
-type ImportFunc func(content io.Reader, size int64) (index.Blob, error)
-
-// pairResult is the entry of a finished or pending delta, or else the reason for its absence.
+// pairResult is a finished delta, a pending one without segments, or else the reason for its absence.
 type pairResult struct {
-	entry index.Entry
-	err   error
+	deltabuild.Result
+	err error
 }
 
 // importResults describes each of p.pairs.
-func (p *Plan) importResults(ctx context.Context, importContent ImportFunc) ([]pairResult, error) {
+func (p *Plan) importResults(ctx context.Context, importContent deltabuild.ImportFunc) ([]pairResult, error) {
 	builder, results := p.planner.Builder, make([]pairResult, len(p.pairs))
 	// A build that ends after this line is imported or stays pending.
 	isPending := builder.ListPending()
 	return results, parallel.ForEachLimited(ctx, runtime.GOMAXPROCS(0), p.pairs,
 		func(_ context.Context, pairIndex int, pair deltabuild.Pair) error {
-			entry, err := builder.ImportResult(pair, importContent)
+			result, err := builder.ImportResult(pair, importContent)
 			if err != nil && !errors.Is(err, os.ErrNotExist) {
 				p.planner.Logger.Warn("a package has no delta", "path", pair.Target.Path, "error", err)
 			}
 			if errors.Is(err, deltabuild.ErrCorruptResult) || errors.Is(err, os.ErrNotExist) && isPending[pair.ID()] {
-				entry, err = builder.DescribeDelta(pair, delta.FormatVersion)
+				result = deltabuild.Result{}
+				result.First, err = builder.DescribeDelta(pair, delta.FormatVersion)
 			}
-			results[pairIndex] = pairResult{entry, err}
+			results[pairIndex] = pairResult{result, err}
 			return nil
 		})
 }
 
 // AddFinished passes the built deltas to importContent and adds them to the change set, lists the unfinished ones
 // as pending, and removes the obsolete ones. A delta that fails is omitted.
-func (p *Plan) AddFinished(ctx context.Context, importContent ImportFunc) (Outcome, error) {
-	outcome := Outcome{WithdrawnHashes: map[string]index.Hash{}}
+func (p *Plan) AddFinished(ctx context.Context, importContent deltabuild.ImportFunc) (Outcome, error) {
+	outcome := Outcome{WithdrawnHashes: map[string][]index.Hash{}}
 	results, err := p.importResults(ctx, importContent)
 	if err != nil {
 		return outcome, err
 	}
-	builtPairs, roster := map[string]deltabuild.Pair{}, p.planner.ReadRoster()
+	builtDeltas, roster := map[string]AddedDelta{}, p.planner.ReadRoster()
 	var pendingEntries []index.Entry
 	var pendingPairs []deltabuild.Pair
 	for pairIndex, pair := range p.pairs {
-		switch entry := results[pairIndex].entry; {
-		case results[pairIndex].err != nil || roster.IsWithdrawn(pair.Target.SHA256):
-		case entry.Size == 0:
-			pendingEntries, pendingPairs = append(pendingEntries, entry), append(pendingPairs, pair)
-			outcome.Pending = append(outcome.Pending, PendingDelta{Path: entry.Path, Pair: pair})
-		case roster.IsWithdrawn(entry.SHA256):
-			outcome.WithdrawnHashes[pair.Target.Path] = entry.SHA256
+		result := results[pairIndex]
+		entries := result.ListEntries()
+		var withdrawnHashes []index.Hash
+		for _, entry := range entries {
+			if roster.IsWithdrawn(entry.SHA256) {
+				withdrawnHashes = append(withdrawnHashes, entry.SHA256)
+			}
+		}
+		switch {
+		case result.err != nil || roster.IsWithdrawn(pair.Target.SHA256):
+		case len(entries) == 0:
+			pendingEntries, pendingPairs = append(pendingEntries, result.First), append(pendingPairs, pair)
+			outcome.Pending = append(outcome.Pending, PendingDelta{Path: result.First.Path, Pair: pair})
+		case len(withdrawnHashes) > 0:
+			outcome.WithdrawnHashes[pair.Target.Path] = append(outcome.WithdrawnHashes[pair.Target.Path],
+				withdrawnHashes...)
 		default:
-			p.inventory.Deltas, builtPairs[entry.Path] = append(p.inventory.Deltas, entry), pair
+			p.inventory.Deltas = append(p.inventory.Deltas, entries...)
+			builtDeltas[result.First.Path] = AddedDelta{pair, result.Segments.SumSizes()}
 		}
 	}
 	// A late delta may be obsolete before a generation has it.
-	added := &changeset.Set{RemovedPaths: slices.Clone(p.unusablePaths)}
+	added, isObsolete := &changeset.Set{RemovedPaths: slices.Clone(p.unusablePaths)}, map[string]bool{}
 	for _, obsoletePath := range p.inventory.ListObsoletePaths(pendingPairs) {
-		if _, isNew := builtPairs[obsoletePath]; !isNew {
-			added.RemovedPaths = append(added.RemovedPaths, obsoletePath)
-		}
-		delete(builtPairs, obsoletePath)
+		isObsolete[obsoletePath] = true
 	}
 	for _, entry := range p.inventory.Deltas {
-		if pair, isNew := builtPairs[entry.Path]; isNew {
+		if isNew := entry.Generation == 0; isNew && !isObsolete[entry.Path] {
 			added.Entries = append(added.Entries, entry)
-			outcome.Added = append(outcome.Added, AddedDelta{pair, entry.Size})
-			if !pair.IsAlternative {
-				p.changes.Summary.AddDelta(entry.Size, pair.Target.Size)
+		} else if !isNew && isObsolete[entry.Path] {
+			added.RemovedPaths = append(added.RemovedPaths, entry.Path)
+		}
+	}
+	for firstPath, built := range builtDeltas {
+		if !isObsolete[firstPath] {
+			outcome.Added = append(outcome.Added, built)
+			if !built.IsAlternative {
+				p.changes.Summary.AddDelta(built.Size, built.Target.Size)
 			}
 		}
 	}
@@ -246,7 +266,9 @@ func (p *Plan) AddFinished(ctx context.Context, importContent ImportFunc) (Outco
 }
 
 // replacePendingEntries makes changes list exactly entries as pending. Those that are already listed keep their time.
-func (p *Plan) replacePendingEntries(changes *changeset.Set, entries []index.Entry, importContent ImportFunc) error {
+func (p *Plan) replacePendingEntries(
+	changes *changeset.Set, entries []index.Entry, importContent deltabuild.ImportFunc,
+) error {
 	isListed := map[string]bool{}
 	for _, entry := range p.inventory.Pending {
 		isListed[entry.Path] = true

@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"io"
 	"io/fs"
 	"log/slog"
 	"slices"
@@ -50,9 +51,9 @@ type Config struct {
 // lateDelta is the state of one pending entry.
 type lateDelta struct {
 	deltaplan.PendingDelta
-	// blob is the stored delta, or zero.
-	blob index.Blob
-	// document is the last signed result, or nil. isAvailable is set if that names blob.
+	// segments is the stored delta, or zero.
+	segments index.DeltaSegments
+	// document is the last signed result, or nil. isAvailable is set if that names segments.
 	document    []byte
 	isAvailable bool
 	// rosterSequence is that of the roster under which the origin had no such delta. Zero requests another check.
@@ -101,8 +102,10 @@ func (p *Publisher) SetPending(generation uint64, pending []deltaplan.PendingDel
 		id := index.DeriveDeltaID(delta.Path)
 		if p.deltas[id] = previous[id]; p.deltas[id] == nil || p.deltas[id].ID() != delta.ID() {
 			p.deltas[id] = &lateDelta{PendingDelta: delta}
-		} else if p.deltas[id].rosterSequence = 0; p.deltas[id].blob.Size > 0 {
-			p.contents[p.deltas[id].blob.SHA256] = true
+		}
+		p.deltas[id].rosterSequence = 0
+		for _, blob := range p.deltas[id].segments.ListBlobs() {
+			p.contents[blob.SHA256] = true
 		}
 	}
 	return isCounted
@@ -131,9 +134,7 @@ func (p *Publisher) HasContent(contentHash index.Hash) bool {
 // ListBlobs returns the late deltas that are stored.
 func (p *Publisher) ListBlobs() (blobs []index.Blob) {
 	p.visitDeltas(func(_ index.DeltaID, delta *lateDelta) {
-		if delta.blob.Size > 0 {
-			blobs = append(blobs, delta.blob)
-		}
+		blobs = append(blobs, delta.segments.ListBlobs()...)
 	})
 	return blobs
 }
@@ -185,16 +186,20 @@ func (p *Publisher) Run(ctx context.Context) {
 
 // listOutdated returns the deltas whose build has ended, and whose document may not state its result.
 func (p *Publisher) listOutdated() (outdated []*lateDelta) {
-	roster, blobs := p.config.ReadRoster(), map[*lateDelta]index.Blob{}
+	roster, blobs := p.config.ReadRoster(), map[*lateDelta][]index.Blob{}
 	p.visitDeltas(func(_ index.DeltaID, delta *lateDelta) {
 		if delta.isAvailable && !isWithdrawn(roster, delta) {
-			blobs[delta] = delta.blob
+			blobs[delta] = delta.segments.ListBlobs()
 		} else if delta.isAvailable || delta.rosterSequence == 0 || delta.rosterSequence != roster.Sequence {
 			outdated = append(outdated, delta)
 		}
 	})
-	for delta, blob := range blobs {
-		if _, isStored := p.config.Store.LookupComplete(blob.Key); !isStored {
+	isLost := func(blob index.Blob) bool {
+		_, isStored := p.config.Store.LookupComplete(blob.Key)
+		return !isStored
+	}
+	for delta, segments := range blobs {
+		if slices.ContainsFunc(segments, isLost) {
 			outdated = append(outdated, delta)
 		}
 	}
@@ -204,7 +209,8 @@ func (p *Publisher) listOutdated() (outdated []*lateDelta) {
 }
 
 func isWithdrawn(roster index.Roster, delta *lateDelta) bool {
-	return roster.IsWithdrawn(delta.Target.SHA256) || delta.blob.Size > 0 && roster.IsWithdrawn(delta.blob.SHA256)
+	return roster.IsWithdrawn(delta.Target.SHA256) || slices.ContainsFunc(delta.segments.ListBlobs(),
+		func(blob index.Blob) bool { return roster.IsWithdrawn(blob.SHA256) })
 }
 
 // publishResults stores, copies and signs the results of deltas.
@@ -215,9 +221,12 @@ func (p *Publisher) publishResults(ctx context.Context, deltas []*lateDelta) err
 	var blobs []index.Blob
 	var hashes []index.Hash
 	p.mutex.Lock()
-	for delta, blob := range results {
-		if blob.Size > 0 && p.deltas[index.DeriveDeltaID(delta.Path)] == delta {
-			delta.blob, p.contents[blob.SHA256] = blob, true
+	for delta, segments := range results {
+		if p.deltas[index.DeriveDeltaID(delta.Path)] != delta {
+			continue
+		}
+		for _, blob := range segments.ListBlobs() {
+			delta.segments, p.contents[blob.SHA256] = segments, true
 			blobs, hashes = append(blobs, blob), append(hashes, blob.SHA256)
 		}
 	}
@@ -237,20 +246,25 @@ func (p *Publisher) publishResults(ctx context.Context, deltas []*lateDelta) err
 	return importErr
 }
 
-// importResults returns a zero blob for each of deltas that the origin does not have, and omits the failed imports.
+// importResults returns no segment for each of deltas that the origin does not have, and omits the failed imports.
 func (p *Publisher) importResults(
 	imports *importer.Importer, deltas []*lateDelta,
-) (results map[*lateDelta]index.Blob, failure error) {
-	results = map[*lateDelta]index.Blob{}
+) (results map[*lateDelta]index.DeltaSegments, failure error) {
+	results = map[*lateDelta]index.DeltaSegments{}
 	for _, delta := range deltas {
-		if results[delta] = (index.Blob{}); imports.IsWithdrawn(delta.Target.SHA256) {
+		if results[delta] = (index.DeltaSegments{}); imports.IsWithdrawn(delta.Target.SHA256) {
 			continue
 		}
-		entry, err := p.config.Builder.ImportResult(delta.Pair, imports.Import)
-		switch {
-		case err == nil && !imports.IsWithdrawn(entry.SHA256):
-			entry.Key = index.DeriveLateKey(entry.SHA256)
-			results[delta] = entry.Blob
+		hasWithdrawnSegment := false
+		importSegment := func(content io.Reader, size int64) (index.Blob, error) {
+			blob, err := imports.Import(content, size)
+			blob.Key = index.DeriveLateKey(blob.SHA256)
+			hasWithdrawnSegment = hasWithdrawnSegment || imports.IsWithdrawn(blob.SHA256)
+			return blob, err
+		}
+		switch result, err := p.config.Builder.ImportResult(delta.Pair, importSegment); {
+		case err == nil && !hasWithdrawnSegment:
+			results[delta] = result.Segments
 		case err != nil && !errors.Is(err, fs.ErrNotExist):
 			delete(results, delta)
 			failure = err
@@ -259,25 +273,25 @@ func (p *Publisher) importResults(
 	return results, failure
 }
 
-func (p *Publisher) signResults(results map[*lateDelta]index.Blob, roster index.Roster) {
+func (p *Publisher) signResults(results map[*lateDelta]index.DeltaSegments, roster index.Roster) {
 	defer p.changes.NotifyAll()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for delta, blob := range results {
+	for delta, segments := range results {
 		result := index.LateDelta{ID: index.DeriveDeltaID(delta.Path)}
-		isAvailable := blob.Size > 0 && !isWithdrawn(roster, delta)
+		isAvailable := segments.SumSizes() > 0 && !isWithdrawn(roster, delta)
 		delta.rosterSequence = roster.Sequence
 		if p.deltas[result.ID] != delta || !isAvailable && !delta.isAvailable && delta.document != nil {
 			continue
 		}
 		if delta.isAvailable = isAvailable; isAvailable {
-			result.Blob = blob
+			result.Segments = segments
 			if !delta.isCounted && !delta.IsAlternative {
 				delta.isCounted = true
-				p.config.OnPublish(blob.Size, delta.Target.Size)
+				p.config.OnPublish(segments.SumSizes(), delta.Target.Size)
 			}
 		}
 		delta.document = p.config.Swarm.SignLateDelta(p.config.Key, result)
-		p.config.Logger.Debug("late delta signed", "path", delta.Target.Path, "size", result.Size)
+		p.config.Logger.Debug("late delta signed", "path", delta.Target.Path, "size", result.Segments.SumSizes())
 	}
 }

@@ -99,7 +99,7 @@ func (r *Restorer) buildMissingDeltas(ctx context.Context, missing []index.Locat
 		}
 		defer target.Close()
 		return r.restoreBlob(location.Blob, func(file *store.File) error {
-			return r.config.RebuildDelta(ctx, pair, target, file.WriteAll)
+			return r.config.RebuildDelta(ctx, pair, name.Segment, target, file.WriteAll)
 		})
 	})
 }

@@ -52,8 +52,10 @@ type Config struct {
 	FetchFromPeers Source
 	// FetchFromTrackers writes an object of the committed head to output.
 	FetchFromTrackers func(ctx context.Context, object index.Blob, output io.Writer) error
-	// RebuildDelta builds the delta of pair again, and passes it to write. It is nil if the origin builds no deltas.
-	RebuildDelta func(ctx context.Context, pair deltabuild.Pair, target *os.File, write func(io.Reader) error) error
+	// RebuildDelta builds the delta of pair again, and passes one segment to write. It is nil without deltas.
+	RebuildDelta func(
+		ctx context.Context, pair deltabuild.Pair, segment int, target *os.File, write func(io.Reader) error,
+	) error
 
 	// ListIndexObjects returns the objects of the catalog's head.
 	ListIndexObjects func(context.Context) []index.Location

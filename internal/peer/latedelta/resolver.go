@@ -65,33 +65,43 @@ func New(config Config) *Resolver {
 	return &Resolver{config: config, deltas: map[index.DeltaID]*pendingDelta{}}
 }
 
-// Resolve returns the delta that the origin has built for the pending entry, as a file that only peers and content
-// servers have. Its Size is zero if there is none. isKnown is false if the delta may still come.
-func (r *Resolver) Resolve(pending index.Entry) (resolved index.Entry, isKnown bool) {
+// Resolve returns the segments of the delta that the origin has built for the pending entry, as files that only peers
+// and content servers have. An absent segment is zero. isKnown is false if the delta may still come.
+func (r *Resolver) Resolve(pending index.Entry) (segments [index.MaxDeltaSegmentCount]index.Entry, isKnown bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delta := r.deltas[index.DeriveDeltaID(pending.Path)]
 	if delta == nil || delta.result == nil {
-		return index.Entry{}, false
+		return segments, false
 	}
-	return r.describeResult(delta.result), true
+	for segment, blob := range delta.result.Segments {
+		if blob.Size > 0 {
+			segments[segment] = r.describeSegment(blob)
+		}
+	}
+	return segments, true
 }
 
-// describeResult gives the entry a generation that no mirror has, unless it is ahead of this peer.
-func (r *Resolver) describeResult(result *index.LateDelta) index.Entry {
+// describeSegment gives the entry a generation that no mirror has, unless it is ahead of this peer.
+func (r *Resolver) describeSegment(blob index.Blob) index.Entry {
 	return index.Entry{
-		Path: index.FormatObjectPath(result.SHA256), Blob: result.Blob, Generation: r.config.Catalog.Generation() + 1,
+		Path: index.FormatObjectPath(blob.SHA256), Blob: blob, Generation: r.config.Catalog.Generation() + 1,
 	}
 }
 
-// LocateKey returns the location of a late delta that this peer has asked for.
+// LocateKey returns the location of a segment of a late delta that this peer has asked for.
 func (r *Resolver) LocateKey(key index.BlobKey) (index.Location, bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, delta := range r.deltas {
-		if delta.result != nil && delta.result.Size > 0 && delta.result.Key == key {
-			entry := r.describeResult(delta.result)
-			return index.Location{Blob: entry.Blob, Paths: []string{entry.Path}, Generation: entry.Generation}, true
+		if delta.result == nil {
+			continue
+		}
+		for _, blob := range delta.result.Segments {
+			if blob.Size > 0 && blob.Key == key {
+				entry := r.describeSegment(blob)
+				return index.Location{Blob: blob, Paths: []string{entry.Path}, Generation: entry.Generation}, true
+			}
 		}
 	}
 	return index.Location{}, false
@@ -234,6 +244,6 @@ func (r *Resolver) HandleSwitch() {
 	maps.DeleteFunc(r.deltas, func(_ index.DeltaID, delta *pendingDelta) bool {
 		record, isFound, _ := r.config.Catalog.Lookup(delta.path)
 		isPending := isFound && !record.Retired && deltapath.IsPending(record.Entry)
-		return delta.waiterCount == 0 && (!isPending || delta.result != nil && delta.result.Size == 0)
+		return delta.waiterCount == 0 && (!isPending || delta.result != nil && delta.result.Segments.SumSizes() == 0)
 	})
 }

@@ -57,7 +57,7 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) addResult(key ed25519.PrivateKey, pending index.Entry) {
-	result := index.LateDelta{ID: index.DeriveDeltaID(pending.Path), Blob: index.Blob{Size: 7}}
+	result := index.LateDelta{ID: index.DeriveDeltaID(pending.Path), Segments: index.DeltaSegments{{Size: 7}}}
 	f.documents[result.ID] = f.config.Swarm.SignLateDelta(key, result)
 }
 
@@ -83,7 +83,7 @@ func TestFetchResultsTakesOneRoundTripAndAcceptsOnlyTheSigningKey(t *testing.T) 
 			f.FetchResults(t.Context(), []index.Entry{entry})
 			resolved, isKnown := f.Resolve(entry)
 			if time.Since(startTime) != test.expectedDuration || isKnown != test.expectsResult ||
-				isKnown && resolved.Size != 7 {
+				isKnown && resolved[0].Size != 7 {
 				t.Errorf("%s: expected %+v, actual %+v after %v", name, test, resolved, time.Since(startTime))
 			}
 		})

@@ -25,7 +25,7 @@ const (
 // chain leads from a version that the machine has to a requested package.
 type chain struct {
 	// deltas are in the order of their application.
-	deltas []index.Entry
+	deltas []chainDelta
 	// base is the hash of the first delta's base. Its package is stored or installed, or both.
 	base        index.Hash
 	isInstalled bool
@@ -33,6 +33,15 @@ type chain struct {
 	isBaseUnverified bool
 }
 
+// chainDelta holds the segments of one delta. The embedded entry is the first. An absent segment has Size zero.
+type chainDelta struct {
+	index.Entry
+	Hints, Docs index.Entry
+	// name has the fields of the path in the index.
+	name deltapath.Name
+}
+
+// sumSizes counts the first segments, which every rebuild needs.
 func (c chain) sumSizes() (size int64) {
 	for _, entry := range c.deltas {
 		size += entry.Size
@@ -42,8 +51,8 @@ func (c chain) sumSizes() (size int64) {
 
 // LateDeltas supplies the deltas that the index lists as pending.
 type LateDeltas interface {
-	// Resolve returns the delta that has been built for pending. Its Size is zero if there is none.
-	Resolve(pending index.Entry) (resolved index.Entry, isKnown bool)
+	// Resolve returns the delta that has been built for pending. All segments are zero if there is none.
+	Resolve(pending index.Entry) (segments [index.MaxDeltaSegmentCount]index.Entry, isKnown bool)
 	// FetchResults returns once Resolve knows the deltas that are already built, or after a short timeout.
 	FetchResults(ctx context.Context, pending []index.Entry)
 }
@@ -76,31 +85,38 @@ func (r *Rebuilder) ListAwaitedDeltas(entry index.Entry) []index.Entry {
 	return r.listPendingDeltas(location)
 }
 
-// namedDelta is a delta and the fields of its path in the index.
-type namedDelta struct {
-	index.Entry
-	name deltapath.Name
-}
-
 // listDeltas returns the readable deltas that rebuild target. It omits those that are still being built if pending
 // is nil. Otherwise it returns them with Size zero, and also appends them to *pending.
-func (r *Rebuilder) listDeltas(target index.Hash, pending *[]index.Entry) (deltas []namedDelta) {
+func (r *Rebuilder) listDeltas(target index.Hash, pending *[]index.Entry) (deltas []chainDelta) {
 	for entry, err := range r.config.ListEntries(deltapath.FormatTargetPrefix(target)) {
 		name, isValid := deltapath.Parse(entry.Path)
 		if err != nil || !isValid || name.Format > delta.FormatVersion {
 			continue
 		}
+		if firstPath, segment := deltapath.CutSegment(entry.Path); segment > 0 {
+			// The paths are sorted, so the first segment precedes the others.
+			switch last := len(deltas) - 1; {
+			case last < 0 || deltas[last].Path != firstPath:
+			case delta.Segment(segment) == delta.SegmentHints:
+				deltas[last].Hints = entry
+			default:
+				deltas[last].Docs = entry
+			}
+			continue
+		}
+		found := chainDelta{Entry: entry, name: name}
 		if deltapath.IsPending(entry) {
-			switch resolved, isKnown := r.config.LateDeltas.Resolve(entry); {
-			case resolved.Size > 0:
-				entry = resolved
+			switch segments, isKnown := r.config.LateDeltas.Resolve(entry); {
+			case segments[delta.SegmentPatch].Size > 0:
+				found.Entry = segments[delta.SegmentPatch]
+				found.Hints, found.Docs = segments[delta.SegmentHints], segments[delta.SegmentDocs]
 			case !isKnown && pending != nil:
 				*pending = append(*pending, entry)
 			default:
 				continue
 			}
 		}
-		deltas = append(deltas, namedDelta{entry, name})
+		deltas = append(deltas, found)
 	}
 	return deltas
 }
@@ -108,8 +124,6 @@ func (r *Rebuilder) listDeltas(target index.Hash, pending *[]index.Entry) (delta
 // searchState is a chain whose base the machine may not have.
 type searchState struct {
 	chain
-	// name is that of the first delta.
-	name deltapath.Name
 	// cost is in bytes. isShared is set if the base is a sibling, a package that is as new as the requested one.
 	// A machine that has the sibling's base upgrades that too, so the deltas that lead to it cost nothing more.
 	cost     int64
@@ -124,9 +138,9 @@ func (r *Rebuilder) searchChain(location index.Location, pending *[]index.Entry)
 	}
 	hasBase := func(state *searchState) bool {
 		if pending == nil {
-			return r.findBase(&state.chain, state.name)
+			return r.findBase(&state.chain, state.deltas[0].name)
 		}
-		_, isInstalled := r.installed.lookupPackage(state.name.Installed)
+		_, isInstalled := r.installed.lookupPackage(state.deltas[0].name.Installed)
 		return isInstalled || r.config.Store.IsComplete(state.base)
 	}
 	isVisited := map[index.Hash]bool{}
@@ -142,8 +156,8 @@ func (r *Rebuilder) searchChain(location index.Location, pending *[]index.Entry)
 		deltas := r.listDeltas(state.base, pending)
 		for _, first := range deltas {
 			longer := searchState{
-				chain: chain{deltas: append([]index.Entry{first.Entry}, state.deltas...), base: first.name.Base},
-				name:  first.name, cost: state.cost + location.Size/stepCostDivisor, isShared: state.isShared,
+				chain: chain{deltas: append([]chainDelta{first}, state.deltas...), base: first.name.Base},
+				cost:  state.cost + location.Size/stepCostDivisor, isShared: state.isShared,
 			}
 			if !state.isShared {
 				longer.cost += first.Size
