@@ -131,6 +131,8 @@ The last column names what a later entry replaces.
 | [benchmark-baselines](benchmark-baselines.md) | nginx and libtorrent on the same trace | |
 | [baseline](baseline.md) | The first commit that benchmarks compare with | |
 | [random-workloads](random-workloads.md) | Workloads whose shape the seed draws | |
+| [production-benchmarks](production-benchmarks.md) | The production day, the wire time and the allowance | |
+| [simulator-calibration](simulator-calibration.md) | Why the simulator overstated offload | |
 | [parallel-simulator](parallel-simulator.md) | Simulating 50,000 peers | |
 | [multi-host](multi-host.md) | Storms on separate machines | |
 | [early-measurements](early-measurements.md) | Capacity, longevity and storage figures of version 0.1 | |

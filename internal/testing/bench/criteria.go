@@ -25,7 +25,13 @@ func (r *Report) HasPassed() bool {
 func (r *Report) P99() float64 { return float64(r.Groups[0].Wait.P99) }
 
 // computeTimeToFix returns the seconds from the start of the publish until 99% of the machines have their files.
-func (r *Report) computeTimeToFix() float64 { return r.PublishSeconds + r.P99() }
+func (r *Report) computeTimeToFix() float64 {
+	endTimes := make([]float64, len(r.Upgrades))
+	for upgradeIndex, upgrade := range r.Upgrades {
+		endTimes[upgradeIndex] = upgrade.StartSeconds + float64(upgrade.Wait)
+	}
+	return r.PublishSeconds + workload.ComputePercentile(endTimes, 99)
+}
 
 // RequireAtMost adds the criterion that actual is at most a finite limit.
 func (r *Report) RequireAtMost(name string, actual, limit float64) {

@@ -64,6 +64,8 @@ type Options struct {
 	SkipReference bool `json:"skip_reference"`
 	// InjectFaults kills or pauses a tracker, the origin and some peers during the run.
 	InjectFaults bool `json:"inject_faults"`
+	// HasTrackerOutage kills all trackers at the peak of a storm, and restarts them a minute later.
+	HasTrackerOutage bool `json:"has_tracker_outage"`
 	// ReplicaCount replicas each have an uplink like the origin's. Their bytes count as the origin's.
 	ReplicaCount int `json:"replica_count"`
 	// DestroyOrigin kills the origin once its link could have sent OriginCopyCount copies of the requested new files.

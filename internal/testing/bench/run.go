@@ -88,7 +88,7 @@ func (r *run) selectSystem() error {
 	default:
 		return fmt.Errorf("unknown system %q", r.options.System)
 	}
-	hasFaults := r.options.InjectFaults || r.options.DestroyOrigin
+	hasFaults := r.options.InjectFaults || r.options.DestroyOrigin || r.options.HasTrackerOutage
 	if r.swarm == nil && (len(r.trace.Publishes) > 1 || r.trace.HasPrefetch || hasFaults) {
 		return fmt.Errorf("system %s supports only one publish, without prefetch or faults", r.options.System)
 	}
@@ -160,6 +160,9 @@ func (r *run) runTrace(ctx context.Context) (samples []sample, err error) {
 	}
 	if r.options.InjectFaults {
 		group.Go(func() error { return r.injectFaults(groupContext, cancelFunctions) })
+	}
+	if r.options.HasTrackerOutage {
+		group.Go(func() error { return r.runTrackerOutage(groupContext) })
 	}
 	if r.options.DestroyOrigin {
 		group.Go(func() error { return r.destroyOrigin(groupContext) })

@@ -85,6 +85,7 @@ func listUnsimulatedScenarios() []Scenario {
 					report.P99(), 1.5*reference.P99()+5)
 			},
 		},
+		newTrackerOutageStorm(),
 		newReplicaStorm(),
 		newOriginLossStorm(),
 		newReplicaSecurityFix(),
@@ -95,7 +96,7 @@ func listUnsimulatedScenarios() []Scenario {
 			GenerateTrace: func(config workload.StormConfig) *workload.Trace {
 				config.HistoryGenerationCount = 1
 				trace := workload.GenerateRepeatedStorms(config, 4, 4, 25*time.Second)
-				trace.HasPrefetch, trace.HasNoClients = true, true
+				trace.RemoveClients()
 				return trace
 			},
 		}},
@@ -108,7 +109,7 @@ func listUnsimulatedScenarios() []Scenario {
 					return workload.GenerateRepeatedStorms(config, 5, 1, 25*time.Second)
 				},
 			},
-			addCriteria: func(report *Report) { report.requireFewServerBytes(3) },
+			addCriteria: func(report *Report) { report.requireFewServerBytes(2) },
 		},
 		{
 			Scenario: workload.Scenario{

@@ -52,6 +52,11 @@ func (r *run) buildReport(initial, final snapshot, samples []sample) *Report {
 		})
 	}
 	report.addGroup("lagging", func(_ UpgradeResult, machine MachineResult) bool { return machine.Lag > 0 })
+	if r.trace.MeasuresTimeToFix() {
+		report.addGroup("clients", func(upgrade UpgradeResult, _ MachineResult) bool {
+			return !r.trace.Upgrades[upgrade.upgradeIndex].HasNoClient
+		})
+	}
 	report.addGroup("real apt", func(upgrade UpgradeResult, _ MachineResult) bool { return upgrade.UsesApt })
 
 	report.LinkNames = slices.Concat(classNames, []string{"origin+trackers", "mirrors"})

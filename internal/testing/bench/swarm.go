@@ -308,7 +308,7 @@ func (s *swarmSystem) runUpgrade(ctx context.Context, upgrade workload.Upgrade, 
 	peer := s.peers[upgrade.MachineIndex]
 	result.UsesApt = peer.AptRoot != nil
 	var err error
-	if s.trace.HasNoClients {
+	if upgrade.HasNoClient {
 		err = s.waitUntilStored(ctx, peer, upgrade.Files)
 	} else if upgrade.Generation > 0 {
 		result.RefreshRetryCount, err = peer.refreshUntil(ctx, upgrade.Generation)

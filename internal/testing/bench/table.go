@@ -26,7 +26,7 @@ func (r *Report) FormatSummary() string {
 	fmt.Fprintf(&text, "; servers sent %.1f MB (%.2f x compulsory); host CPU %.0f%%, peak %.0f%%",
 		convertToMegabytes(r.ServerBytes.Total), computeRatio(r.ServerBytes.Total, r.CompulsoryBytes),
 		100*r.MeanHostCPU, 100*r.PeakHostCPU)
-	if r.trace.HasNoClients && len(r.trace.Publishes) == 1 {
+	if r.trace.MeasuresTimeToFix() {
 		fmt.Fprintf(&text, "; time_to_fix=%.2f", r.computeTimeToFix())
 	}
 	if r.targets != nil {

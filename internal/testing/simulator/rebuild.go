@@ -64,6 +64,24 @@ func (r *rebuildState) scheduleRebuild(b *blob, now time.Duration) time.Duration
 	return endTime
 }
 
+// computeOwnBound returns the longer of the times that the downlink and the processor need for the missing blobs.
+func (n *node) computeOwnBound(blobs []*blob) time.Duration {
+	var size int64
+	var rebuildTime time.Duration
+	for _, b := range blobs {
+		if n.stored[b.Key] {
+			continue
+		}
+		size, rebuildTime = size+b.Size, rebuildTime+b.rebuildTime
+		if d := n.downloads[b.Key]; d != nil {
+			size -= min(d.receivedBytes, b.Size)
+		}
+	}
+	downlink := link{rate: cmp.Or(n.machine.LANRate, n.machine.Class.Downlink)}
+	_, transferTime := downlink.enqueue(0, int(size+size/segmentPayload*segmentHeader))
+	return max(transferTime, rebuildTime/coreCount)
+}
+
 // fetchPackages is like fetchBlobs, but rebuilds each delta once all of it has arrived.
 func (n *node) fetchPackages(blobs []*blob, isAwaited bool, onComplete func(last *blob)) {
 	if len(n.deltaSamples) == 0 || len(blobs) == 0 {

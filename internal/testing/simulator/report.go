@@ -29,6 +29,21 @@ func (r *Result) computePercentile(percent int, selectTime func(UpgradeResult) t
 	return convertToSeconds(workload.ComputePercentile(times, percent))
 }
 
+// computeTimeToFix returns the seconds from the start of the publish until 99% of the upgrades have ended.
+func (r *Result) computeTimeToFix() float64 {
+	return r.computePercentile(99, func(upgrade UpgradeResult) time.Duration {
+		return addTimes(upgrade.Wait, r.PublishTime+upgrade.Start)
+	})
+}
+
+// addTimes returns never if wait is.
+func addTimes(wait, offset time.Duration) time.Duration {
+	if wait == never {
+		return never
+	}
+	return wait + offset
+}
+
 func convertToSeconds(duration time.Duration) float64 {
 	if duration == never {
 		return math.Inf(1)
@@ -45,7 +60,7 @@ func (r *Result) ComputePayloadRatio() float64 {
 func (r *Result) countAboveSpeedFloor(targets workload.Targets) (count int) {
 	for _, upgrade := range r.Upgrades {
 		floor := targets.ComputeSpeedFloor(upgrade.upgradeIndex, upgrade.MirrorWait.Seconds())
-		if convertToSeconds(upgrade.Wait) > floor {
+		if !upgrade.HasNoClient && convertToSeconds(upgrade.Wait) > floor {
 			count++
 		}
 	}
@@ -64,7 +79,7 @@ func (r *Result) ListMisses(targets workload.Targets) (names []string) {
 	addMiss("failures", r.FailureCount > 0)
 	addMiss("bans", r.BanCount > 0)
 	addMiss("p99", p99 > targets.MaxP99)
-	addMiss("time_to_fix", r.PublishTime.Seconds()+p99 > targets.MaxTimeToFix)
+	addMiss("time_to_fix", r.computeTimeToFix() > targets.MaxTimeToFix)
 	addMiss("floor", targets.HasSpeedFloor && p99 > targets.EstimatedFloorP99)
 	addMiss("job_floor", targets.HasSpeedFloorPerJob && r.countAboveSpeedFloor(targets) > len(r.Upgrades)/100)
 	addMiss("server", float64(r.ServerBytes) > targets.MaxServerBytes)
@@ -87,8 +102,19 @@ func (r *Result) FormatSummary(trace *workload.Trace, targets workload.Targets) 
 		})}
 		fmt.Fprintf(&text, " connected_p99=%.2f", connected.ComputeWait(99))
 	}
-	if trace.HasNoClients {
-		fmt.Fprintf(&text, " time_to_fix=%.2f", r.PublishTime.Seconds()+r.ComputeWait(99))
+	clients := Result{Upgrades: slices.DeleteFunc(slices.Clone(r.Upgrades), func(upgrade UpgradeResult) bool {
+		return upgrade.HasNoClient
+	})}
+	if trace.MeasuresTimeToFix() {
+		fmt.Fprintf(&text, " time_to_fix=%.2f", r.computeTimeToFix())
+	}
+	if len(clients.Upgrades) > 0 {
+		if len(clients.Upgrades) < len(r.Upgrades) {
+			fmt.Fprintf(&text, " client_p50=%.2f client_p99=%.2f", clients.ComputeWait(50), clients.ComputeWait(99))
+		}
+		selectExcess := func(upgrade UpgradeResult) time.Duration { return addTimes(upgrade.Wait, -upgrade.OwnBound) }
+		fmt.Fprintf(&text, " excess_p50=%.2f excess_p99=%.2f",
+			clients.computePercentile(50, selectExcess), clients.computePercentile(99, selectExcess))
 	}
 	fmt.Fprintf(&text, " bound=%.2f wire_time=%.2f p99_limit=%.2f mirrors_p99=%.2f above_floor=%d unfinished=%d",
 		targets.Bound, targets.WireTime, targets.MaxP99, targets.MirrorP99, r.countAboveSpeedFloor(targets),

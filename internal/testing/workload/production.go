@@ -155,7 +155,24 @@ func GenerateProductionStorm(config StormConfig, hasPrefetch bool) *Trace {
 func GenerateSecurityFix(config StormConfig) *Trace {
 	config.StartWindow, config.LaggingFraction = 0, 0
 	trace := generateStormWithPackage(config, securityFixSize)
-	trace.HasPrefetch, trace.HasNoClients = true, true
+	trace.RemoveClients()
+	return trace
+}
+
+// GenerateProductionTarget returns the security fix, during which a quarter of the machines run apt
+// within 10 s. A third of those lag.
+func GenerateProductionTarget(config StormConfig) *Trace {
+	const clientFraction = 0.25
+	config.StartWindow, config.LaggingFraction = 10*time.Second, clientFraction/3
+	trace := generateStormWithPackage(config, securityFixSize)
+	trace.HasPrefetch = true
+	s := sampler{NewRandom(config.Archive.Seed, "clients")}
+	currentClientFraction := (clientFraction - config.LaggingFraction) / (1 - config.LaggingFraction)
+	for machineIndex, machine := range trace.Machines {
+		if machine.Generation == trace.HistoryGenerationCount && !s.drawBool(currentClientFraction) {
+			trace.Upgrades[machineIndex].Start, trace.Upgrades[machineIndex].HasNoClient = 0, true
+		}
+	}
 	return trace
 }
 

@@ -96,6 +96,16 @@ func GenerateNATStorm(config StormConfig) *Trace {
 	return trace
 }
 
+// GenerateFirewallStorm returns a storm in which the firewalls of the unreachable machines silently drop hole punches.
+func GenerateFirewallStorm(config StormConfig) *Trace {
+	trace := GenerateStorm(config)
+	for machineIndex := range trace.Machines {
+		class := &trace.Machines[machineIndex].Class
+		class.DropsHolePunches = class.Unreachable
+	}
+	return trace
+}
+
 // GenerateScaledStorm returns a storm in which every rate is multiplied by factor.
 func GenerateScaledStorm(config StormConfig, factor Rate) *Trace {
 	config.Servers.OriginUplink *= factor
@@ -119,7 +129,7 @@ func GenerateLargePackageStorm(config StormConfig) *Trace {
 func GeneratePrefetchStorm(config StormConfig) *Trace {
 	config.StartWindow = 0
 	trace := GenerateStorm(config)
-	trace.HasPrefetch, trace.HasNoClients = true, true
+	trace.RemoveClients()
 	return trace
 }
 

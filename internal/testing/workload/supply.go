@@ -118,10 +118,14 @@ type job struct {
 // floors, which holds the seconds permitted for each upgrade. It is the larger of two relaxations: each upgrade has
 // its sources to itself; or all upgrades share the uplinks that can reach them, and every peer has every file.
 func (s *supply) computeAllowance(floors []float64) (allowance float64) {
-	jobs, holders := make([]job, len(floors)), s.trace.MapHolders()
+	var jobs []job
+	holders := s.trace.MapHolders()
 	for upgradeIndex, upgrade := range s.trace.Upgrades {
-		j, machine := &jobs[upgradeIndex], &s.trace.Machines[upgrade.MachineIndex]
-		*j = job{Upgrade: upgrade, deadline: upgrade.Start + scaleDuration(time.Second, floors[upgradeIndex])}
+		if upgrade.HasNoClient {
+			continue
+		}
+		machine := &s.trace.Machines[upgrade.MachineIndex]
+		j := job{Upgrade: upgrade, deadline: upgrade.Start + scaleDuration(time.Second, floors[upgradeIndex])}
 		if s.trace.HasPrefetch {
 			j.Start = machine.JoinTime
 		}
@@ -134,7 +138,8 @@ func (s *supply) computeAllowance(floors []float64) (allowance float64) {
 			return firstIndex < 0 || s.sources[file][firstIndex].machineIndex == upgrade.MachineIndex ||
 				slices.Contains(machine.Stored, file)
 		})
-		allowance += s.computeSourceShortfall(*j)
+		jobs = append(jobs, j)
+		allowance += s.computeSourceShortfall(j)
 	}
 	for _, cut := range reachabilityCuts {
 		allowance = max(allowance, s.computeSharedShortfall(jobs, cut))

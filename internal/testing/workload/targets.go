@@ -25,7 +25,7 @@ type Targets struct {
 	AllowanceBytes float64
 
 	MaxP99, MaxServerBytes, MaxOriginBytes float64
-	// MaxTimeToFix limits the duration of the publish plus the p99.
+	// MaxTimeToFix limits the time from the start of the publish until 99% of the upgrades have ended.
 	MaxTimeToFix float64
 	// HasSpeedFloor is set if the p99 must also be within [Targets.ComputeFloorP99].
 	HasSpeedFloor bool
@@ -56,9 +56,7 @@ func (s Scenario) ComputeTargets(trace *Trace) Targets {
 		floors[upgradeIndex] = targets.ComputeSpeedFloor(upgradeIndex, mirrorWaits[upgradeIndex].Seconds())
 	}
 	targets.EstimatedFloorP99 = ComputePercentile(floors, 99)
-	if !trace.HasNoClients {
-		targets.AllowanceBytes = supply.computeAllowance(floors)
-	}
+	targets.AllowanceBytes = supply.computeAllowance(floors)
 	if s.setLimits != nil {
 		s.setLimits(&targets)
 	}
