@@ -1,6 +1,7 @@
 package aptconfig
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"os"
@@ -18,8 +19,13 @@ const aheadRecordPrefix = "auxfiles/pkgswarm-ahead_"
 // Each releasePath is a path whose base name is that of a suite's release file in this directory.
 type Lists struct{ Directory string }
 
-// Lists returns the system's package lists.
-func (s System) Lists() Lists { return Lists{s.resolvePath(listsDirectory)} }
+// LocateLists returns the system's package lists. They are in the default directory if apt-config fails.
+func (s System) LocateLists(ctx context.Context) Lists {
+	if configuration, err := s.ReadConfiguration(ctx); err == nil {
+		return Lists{configuration.ListsDirectory()}
+	}
+	return Lists{s.resolvePath(listsDirectory)}
+}
 
 // LocateList returns the path of the release file that apt uses at present.
 func (l Lists) LocateList(releasePath string) string {

@@ -153,7 +153,7 @@ func newAptDisableCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if hasRemoved, err := system.Lists().RemoveAhead(); err != nil {
+		if hasRemoved, err := system.LocateLists(command.Context()).RemoveAhead(); err != nil {
 			return err
 		} else if hasRemoved {
 			fmt.Fprintln(command.OutOrStdout(),

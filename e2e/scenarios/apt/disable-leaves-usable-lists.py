@@ -2,11 +2,14 @@
 """G1, A3: after `pkgswarm apt disable` or the removal of the package, apt works with its mirror as without pkgswarm.
 
 Trigger: apt updates through a healthy peer while its mirror lacks the newest publish. The user then runs `pkgswarm apt disable`,
-as the package's prerm does, and `apt-get update && apt-get upgrade`.
+as the package's prerm does, and `apt-get update && apt-get upgrade`. With --moved-lists, apt.conf sets Dir::State::lists.
 Expected: the upgrade installs the mirror's version. The control omits the update through the peer.
 """
+# variants: --moved-lists
 
 from lib import IS_CONTROL
+
+import sys
 
 from lib.apt import find_error
 from lib.check import run_check
@@ -19,6 +22,9 @@ def check_promise():
         peer = site.start_peer()
         machines = {"stock apt": site.create_machine("trixie"), **{release: site.create_machine(release).enable_peer(peer) for release in RELEASES}}
         for machine in machines.values():
+            if "--moved-lists" in sys.argv:
+                (machine.root / "srv/lists/partial").mkdir(parents=True)
+                machine.write_file("etc/apt/apt.conf.d/50lists", 'Dir::State::lists "/srv/lists";\n')
             machine.require_success("apt-get update --error-on=any && apt-get --yes install hello")
         site.publish_suite([("hello", "2", 20_000)])
         peer.wait_for_generation(site.publish_suite([("hello", "3", 20_000)], synchronizes_mirror=False))

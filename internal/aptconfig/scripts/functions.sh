@@ -27,11 +27,22 @@ print_limit_error() { printf '%s\n' "$limit_error" >&2; }
 
 print_saved_withdrawals() { cat "$record_directory/@WITHDRAWN_LIST@" 2>/dev/null; }
 
+# create_output_directory prints the path of a new directory with room for the largest list of withdrawn hashes.
+# The working directory receives the files of "apt-get download", so it is writable if no other one is.
+create_output_directory() {
+	for parent in '@CACHE_DIRECTORY@' /dev/shm "${TMPDIR:-/tmp}" "$PWD"; do
+		directory=$(mktemp -d -p "$parent") || continue
+		printf '%262144s' '' >"$directory/probe" && rm "$directory/probe" && printf '%s\n' "$directory" && return
+		rm -rf "$directory"
+	done
+	return 1
+}
+
 # fetch_withdrawals SETTINGS prints the hashes that the servers list, for a machine on which pkgswarm cannot start.
 # They are not signed, so they may only refuse a file. SETTINGS has a line NAME=VALUE for each setting of apt.
 fetch_withdrawals() (
 	options=$(printf '%s\n' "$1" | sed -nE '/%|=$/d; s/^(Acquire::|APT::Sandbox::|Dir=|Dir::Etc)/--option=&/p')
-	output_directory=$(mktemp -d -p '@CACHE_DIRECTORY@' || mktemp -d) || exit
+	output_directory=$(create_output_directory) || exit
 	trap 'rm -rf "$output_directory"' EXIT
 	chown _apt "$output_directory"
 	list_urls='@LIST_URLS@' IFS=$newline

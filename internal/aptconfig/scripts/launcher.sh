@@ -17,7 +17,7 @@ filter_requests() {
 		'URI: '*) uri=${line#* } ;;
 		'Expected-SHA256: '*) hash=${line#* } ;;
 		'Index-File: true') is_index=1 ;;
-		'Filename: '*/partial/*) is_in_cache=1 ;;
+		'Filename: '*/archives/partial/*) is_in_cache=1 ;;
 		'')
 			[ -z "$is_index" ] || hash=''
 			# The hook asks the servers about the files that apt installs from its cache.

@@ -108,7 +108,8 @@ func (c *Check) waitForQuery(file File) aptprotocol.Withdrawals {
 // bypassesHook reports whether file needs the query here. Otherwise the hook makes the one query of this run of apt.
 // The hook sees no file outside apt's cache, and does not run after --download-only.
 func (c *Check) bypassesHook(file File) bool {
-	isInCache := filepath.Base(filepath.Dir(file.Acquire.LookupValue("Filename"))) == "partial"
+	isInCache := filepath.Dir(file.Acquire.LookupValue("Filename")) ==
+		filepath.Join(c.configuration.ArchivesDirectory(), "partial")
 	return !file.isIndex() && (!isInCache || c.configuration.IsDownloadOnly())
 }
 

@@ -52,7 +52,7 @@ func (q *query) loadCredentials(ctx context.Context) {
 	}
 }
 
-// listServers returns the origin, the replicas and apt's mirrors, or none if apt has no source of the archive.
+// listServers returns the origin, the replicas and apt's mirrors, or none if the swarm is unknown.
 // fileMirrorURL replaces apt's mirrors if they cannot be listed. The first call decides.
 func (q *query) listServers(ctx context.Context, known aptprotocol.Overrides, fileMirrorURL string) []*httpServer {
 	q.mutex.Lock()
@@ -64,9 +64,7 @@ func (q *query) listServers(ctx context.Context, known aptprotocol.Overrides, fi
 	if len(mirrorURLs) == 0 && child.CanFetchFile(fileMirrorURL) {
 		mirrorURLs = []string{fileMirrorURL}
 	}
-	if len(mirrorURLs) > 0 {
-		q.servers = newHTTPServers(q.firstMessage, known.ListServerURLs(), mirrorURLs)
-	}
+	q.servers = newHTTPServers(q.firstMessage, known.ListServerURLs(), mirrorURLs)
 	return q.servers
 }
 

@@ -170,7 +170,7 @@ func (u *treeUpdate) removeEntries(relativePath string) error {
 	if err != nil {
 		return ignoreNotExist(err)
 	}
-	if !info.IsDir() && !u.ownsFile(relativePath, info) {
+	if !info.IsDir() && !u.mayDeleteFile(relativePath, info) {
 		delete(u.files, relativePath)
 		return u.exporter.preserveFile(u.directory, relativePath, os.Rename)
 	}

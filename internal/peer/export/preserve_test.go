@@ -100,3 +100,15 @@ func TestReplacementOfAListedFileIsPreserved(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacementWithWithdrawnContentIsNotPreserved(t *testing.T) {
+	f := newFixture(t)
+	f.exportContents(map[string]string{"dists/Release": "1", "pool/a.deb": "withdrawn"})
+	f.replaceFile("pool/a.deb", "withdrawn")
+	testcheck.RequireNoError(t, f.blobs.Withdraw([]index.Hash{sha256.Sum256([]byte("withdrawn"))}))
+	f.exportContents(map[string]string{"dists/Release": "2"})
+	f.exportContents(map[string]string{"dists/Release": "3"})
+	if _, err := os.Stat(filepath.Join(f.formatPreservedPath(), "1/pool/a.deb")); err == nil {
+		t.Fatal("the withdrawn content of pool/a.deb was preserved")
+	}
+}

@@ -158,8 +158,12 @@ func (s treeScan) identifyUnstoredFile(
 	contentHash = hashFileOnDisk(fullPath)
 	_, isListed, _ := s.generation.Lookup(relativePath)
 	_, isPublished, _ := s.generation.LookupHash(contentHash)
-	return index.Hash{}, isListed && isPublished && hasValidIdentity ||
-		s.blobs.IsComplete(contentHash) || s.blobs.IsWithdrawn(contentHash)
+	return index.Hash{}, isListed && isPublished && hasValidIdentity || s.isStoredOrWithdrawn(contentHash)
+}
+
+// isStoredOrWithdrawn reports whether a file with contentHash needs no preservation.
+func (e *Exporter) isStoredOrWithdrawn(contentHash index.Hash) bool {
+	return e.blobs.IsComplete(contentHash) || e.blobs.IsWithdrawn(contentHash)
 }
 
 // fileID is equal for all hard links to a file.

@@ -160,7 +160,7 @@ func (u *treeUpdate) replaceFile(relativePath string, contentHash index.Hash, cr
 	}
 	fullPath := u.formatPath(relativePath)
 	newPath := fullPath
-	if info, err := os.Lstat(fullPath); err == nil && u.ownsFile(relativePath, info) {
+	if info, err := os.Lstat(fullPath); err == nil && u.mayDeleteFile(relativePath, info) {
 		newPath = u.exporter.stagingDirectory + replacementSuffix
 		_ = os.Remove(newPath) // A remaining file makes createFile fail.
 		defer os.Remove(newPath)
@@ -189,6 +189,11 @@ func (u *treeUpdate) replaceFile(relativePath string, contentHash index.Hash, cr
 		u.unsyncedPaths[relativePath] = true
 	}
 	return nil
+}
+
+// mayDeleteFile is like ownsFile, but also accepts a replacement whose content is stored or withdrawn.
+func (u *treeUpdate) mayDeleteFile(relativePath string, info fs.FileInfo) bool {
+	return u.ownsFile(relativePath, info) || u.exporter.isStoredOrWithdrawn(hashFileOnDisk(u.formatPath(relativePath)))
 }
 
 // conflictsWithOtherPath reports whether relativePath is a directory, or is below a file of the peer.
@@ -227,7 +232,7 @@ func (u *treeUpdate) removeFile(relativePath string) error {
 		}
 	}
 	info, err := os.Lstat(u.formatPath(relativePath))
-	if err == nil && !info.IsDir() && !u.ownsFile(relativePath, info) {
+	if err == nil && !info.IsDir() && !u.mayDeleteFile(relativePath, info) {
 		delete(u.files, relativePath)
 		return u.moveForeignFile(relativePath)
 	}

@@ -17,7 +17,7 @@ import (
 // A cache in front of a mirror may store a 404 (RFC 9110, section 15.5.5), and then give it to stock apt after the
 // mirror has synchronized. apt requests a path only once the mirror's release file lists it, and so does the pool.
 
-// maxSuiteRequestCount limits the release files that are requested from a mirror that carries only some suites.
+// maxSuiteRequestCount limits the release files that one check reads. A suite that the mirror lacks does not count.
 const maxSuiteRequestCount = 4
 
 var errNotSynchronized = fmt.Errorf("no release file of the mirror shows that it has the file: %w", ErrNotFound)
@@ -111,8 +111,9 @@ func (p *Pool) raiseSynchronizedGeneration(target *server, generation uint64) ui
 func (f *fetch) compareReleaseFiles(
 	ctx context.Context, target *server, suites []Suite, fileGeneration uint64, stallTimeout time.Duration,
 ) error {
-	for _, suite := range suites[:min(len(suites), maxSuiteRequestCount)] {
-		if suite.NewestVersion().Generation < fileGeneration {
+	readCount := 0
+	for _, suite := range suites {
+		if suite.NewestVersion().Generation < fileGeneration || readCount == maxSuiteRequestCount {
 			break
 		}
 		// A suite that changed only after fileGeneration has the same Date whether or not target has the file.
@@ -135,6 +136,7 @@ func (f *fetch) compareReleaseFiles(
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", suite.ReleasePath, err)
 		}
+		readCount++
 		// A Date before every known version may be that of a suite which target no longer synchronizes.
 		if f.pool.raiseSynchronizedGeneration(target, generation) >= fileGeneration ||
 			generation > 0 && isLagging(generation) {

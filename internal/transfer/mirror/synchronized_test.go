@@ -197,3 +197,20 @@ func TestRestoreUsesAHalfSynchronizedMirrorAndLeavesNoMiss(t *testing.T) {
 		checkError(t, err, nil)
 	})
 }
+
+func TestMirrorWithOnlyTheOldestSuiteIsUsed(t *testing.T) {
+	const missingSuiteCount = 2 * maxSuiteRequestCount
+	var suites []Suite
+	for suiteIndex := range missingSuiteCount {
+		suite := listTestSuites(testGeneration, testGeneration+2)()[0]
+		suite.ReleasePath = fmt.Sprintf("dists/%d/InRelease", suiteIndex)
+		suites = append(suites, suite)
+	}
+	suites = append(suites, listTestSuites(testGeneration)()...)
+	runInVirtualTime(t, Options{ListSuites: func() []Suite { return suites }}, func(t *testing.T, f *fixture) {
+		f.storeRelease(testGeneration)
+		mirror := f.startMirrors("", mirrortest.HideMetadata(f))[0]
+		checkError(t, f.publishBlob(100).fetchAll(Mirrors), nil)
+		checkCount(t, "requests", mirror.requestCount.Load(), missingSuiteCount+2)
+	})
+}
