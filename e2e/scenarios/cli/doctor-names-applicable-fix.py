@@ -2,10 +2,11 @@
 """M4: `doctor` prints only fixes that apply.
 
 Trigger: `doctor` runs on the state directory of a healthy origin. With --unprivileged, a user without permission runs it
-for a healthy peer that apt uses.
-Expected: no fix says to enable apt or to restart. In the control, root runs it for that peer.
+for a healthy peer that apt uses. With --stopped-origin, the origin is stopped.
+Expected: no fix says to enable apt or to restart the peer. In the control, root runs it for that peer.
 """
-# variants: --unprivileged
+# variants: --unprivileged --stopped-origin
+# expected-failure --stopped-origin: fixes that do not apply: \['
 # expected-failure --unprivileged: fixes that do not apply: \['
 from lib import IS_CONTROL
 
@@ -28,6 +29,8 @@ def check_promise():
         peer.wait_for_generation(generation)
         root = AptRoot(cluster.directory / "apt", f"deb [trusted=yes] {cluster.mirror.url} stable main\n")
         node = peer if IS_CONTROL or IS_UNPRIVILEGED else cluster.origin
+        if node is not peer and "--stopped-origin" in sys.argv:
+            node.stop_process()
         if node is peer:
             root.run_pkgswarm(cluster.binary_path, "enable", "--swarm", cluster.swarm_path, "--gateway", peer.http_address,
                               "--state-directory", peer.state_directory).check_returncode()
@@ -36,7 +39,7 @@ def check_promise():
                                 **({"user": 65534, "group": 65534, "extra_groups": []} if IS_UNPRIVILEGED else {})).stdout
         print(report)
         assert report, "doctor printed nothing"
-        fixes = re.findall(r"fix:.*(?:apt enable|restart).*", report)
+        fixes = re.findall(r"fix:.*(?:apt enable|restart(?! pkgswarm-origin)).*", report)
         return not fixes, f"fixes that do not apply: {fixes}"
 
 

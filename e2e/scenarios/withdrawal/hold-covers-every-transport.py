@@ -3,12 +3,13 @@
 
 Trigger: the peer is on hold, the archive publishes a later version, and apt reaches it with a method that is not pkgswarm's.
 With --file or --copy, the source changes to a local copy with that scheme instead.
+With --trusted, it changes to an unlisted mirror with trusted=yes, for which apt needs no release file.
 With --replaced, an update without apt's hooks has stored the later lists.
 With --other-key, a repository with the archive's Origin and Suite but another signing key offers the later version.
 Expected: apt does not install that version, and the next ordinary update shows the held one. With --other-key it does install it.
 The control is not on hold.
 """
-# variants: --file --copy --replaced --other-key
+# variants: --file --copy --trusted --replaced --other-key
 
 from lib import IS_CONTROL
 
@@ -45,6 +46,9 @@ def check_promise():
             if VARIANT in ("--file", "--copy"):
                 site.mount_file_system(machine.root / "srv", "--bind", site.mirror.directory)
                 machine.write_file("etc/apt/sources.list", f"deb {VARIANT[2:]}:/srv stable main\n")
+                machine.run_script("apt-get update")
+            elif VARIANT == "--trusted":
+                machine.write_file("etc/apt/sources.list", f"deb [trusted=yes] {Mirror(site.mirror.directory).url} stable main\n")
                 machine.run_script("apt-get update")
             elif VARIANT == "--other-key":
                 shutil.copy(other.key.keyring_path, machine.root / "etc/apt/trusted.gpg.d/other.gpg")

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"pkgswarm/internal/aptconfig"
@@ -17,18 +18,20 @@ import (
 	"pkgswarm/internal/format/debian"
 )
 
-// Hold is the saved hold, which may be inactive. It is immutable.
+// Hold is the saved hold, which may be inactive. It is safe for concurrent use.
 type Hold struct {
 	overrides aptprotocol.Overrides
 	// archiveURLs has the roster's servers too.
 	archiveURLs aptconfig.ArchiveURLs
+	// laterSuiteURIs has a key for the directory of each release file that was refused for its content.
+	laterSuiteURIs *sync.Map
 }
 
 // Read returns the hold of the apt with configuration. It should precede [child.DropPrivileges].
 func Read(configuration aptconfig.Configuration) Hold {
 	overrides := aptprotocol.LoadOverrides(configuration)
 	archiveURLs := slices.Concat(configuration.Settings().ArchiveURLs, overrides.ListServerURLs(), overrides.MirrorURLs)
-	return Hold{overrides, archiveURLs}
+	return Hold{overrides, archiveURLs, new(sync.Map)}
 }
 
 // IsActive reports whether the peer is on hold, or may be because the record is unreadable.
@@ -45,8 +48,11 @@ func (h Hold) FindRefusal(acquire child.Message, contentPath string, isPeerOnHol
 	if !h.IsActive() && !isPeerOnHold || !isIndex || hasExpectedHash {
 		return nil
 	}
-	if !h.isInArchive(acquire) && (contentPath == "" || !h.isLaterRelease(contentPath)) {
-		return nil
+	if !h.isInArchive(acquire) && !h.isInLaterSuite(uri) {
+		if contentPath == "" || !h.isLaterRelease(contentPath) {
+			return nil
+		}
+		h.laterSuiteURIs.Store(strings.TrimSuffix(uri, path.Base(uri)), nil)
 	}
 	if contentPath != "" {
 		os.Remove(outputPath) // contentPath differs for a file: source, whose file must stay.
@@ -72,6 +78,20 @@ func (h Hold) isInArchive(acquire child.Message) bool {
 	// A mirror list may name another repository in a subdirectory.
 	archivePath, _ := h.archiveURLs.FindPath(repositoryURI, acquire.LookupValue("URI"))
 	return h.archiveURLs.ContainsSource(repositoryURI) || strings.HasPrefix(archivePath, "dists/")
+}
+
+// isInLaterSuite reports whether uri names an index of a suite whose release file was refused. With trusted=yes,
+// apt continues without that file. A release file below the suite's directory belongs to another repository.
+func (h Hold) isInLaterSuite(uri string) bool {
+	if slices.Contains([]string{"InRelease", "Release", "Release.gpg"}, path.Base(uri)) {
+		return false
+	}
+	for suiteURI := range h.laterSuiteURIs.Range {
+		if strings.HasPrefix(uri, suiteURI.(string)) {
+			return true
+		}
+	}
+	return false
 }
 
 // isLaterRelease reports whether the file at releasePath is a version of a held suite that is not the held one,
