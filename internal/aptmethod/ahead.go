@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
@@ -31,7 +32,9 @@ func (m *method) mayBeAhead(d *download) bool {
 	}
 	// apt keeps its lists until it has the new ones, and copies each uncompressed index.
 	requiredSpace := 2*m.lists.SumSuiteSizes(d.outputPath()) + indexSpaceMargin
-	return slices.Contains(methodPrograms, m.configuration.Lookup("Binary")) &&
+	// apt rejects a Date after the machine's clock, but may accept the mirror's earlier one.
+	isValidYet := !readRelease(d.outputPath() + peerSuffix).Date.After(time.Now())
+	return isValidYet && slices.Contains(methodPrograms, m.configuration.Lookup("Binary")) &&
 		!slices.ContainsFunc(directDownloaders, isInstalled) &&
 		hasFreeSpace(filepath.Dir(d.outputPath()), requiredSpace) && m.canReachServer(d)
 }

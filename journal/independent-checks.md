@@ -1,0 +1,41 @@
+# Independent checks of holds, fallback, replicas and guides
+
+These checks were model-run, by a model that had written none of the changes. They used the real programs and apt 2.6 and 3 through the scenario library.
+Each ran once. They found eight bugs that are fixed, and one known issue.
+
+## Withdrawals and holds
+
+| Tried | Result |
+|---|---|
+| A stopped peer and a missed withdrawal. Sources: https, local and remote mirror lists, a redirect, deb822, `file:`, `copy:`, each on one apt. 22 commands, among them a dependency, a local file with spaces, `download`, `source`, `--download-only`, another cache, another user, `umask` and three limits; 6 again with a full `/tmp`. | [Three gaps](bugs/missed-withdrawal-passes-three-downloads.md). `build-dep` failed earlier for lack of `build-essential`, so it is unchecked. |
+| A hold with a running and a stopped peer, on both apts: 13 changed sources and 9 other changes, such as deleted or moved lists, compressed indexes and a new architecture. | [`trusted=yes` bypassed it](bugs/trusted-source-bypasses-hold.md). |
+
+## Fallback and release files
+
+| Tried | Result |
+|---|---|
+| Lists ahead, then the peer and the origin killed and one replica paused. 15 configurations on both apts, among them no redirects, retries, pipelining or by-hash, seccomp and `Dl-Limit`. Update, download, upgrade and disable; names with an epoch, `+` and `~`; equal indexes. | [`apt disable` missed moved lists](bugs/ahead-lists-fail-apt.md). |
+| 12 pairs of release files against stock apt: a future, equal or earlier `Date`, expiry, a new key, label or priority, a detached or no signature, and a missing, truncated or HTML file at the mirror. | [A future `Date` failed the update](bugs/ahead-lists-fail-apt.md). A later file that has expired, or changes the priority, fails as it would at a synchronized mirror. |
+| A rolling upgrade from f16bded in six steps. After each, both releases' methods upgraded beside a stopped peer, and met a missed withdrawal. | All 48 upgraded and refused. |
+
+## Replicas, rotation, mirrors and exports
+
+| Tried | Result |
+|---|---|
+| Six seeded schedules of 12 publishes, each with a concurrent fault: a kill, a pause, an old or empty disk, a replaced replica, or a new origin without the archive. | Every file had two copies after each acknowledgement. For about 1 s after a replica lost its disk, the origin's `copy_count` still included it. |
+| Power loss after six acknowledgements; exchanged or duplicate keys; a backup that names only removed replicas; the last copy returning after a new origin's publish; a withdrawal that a replica missed. | No loss, and no withdrawn file served. |
+| Rotations after discarded ones, seven in a row, with a truncated, unwritable or stale record, and with one replica down after a restart. | Each generation was higher, and every retired file stayed. A truncated record counts as lost, without a warning. |
+| The tests that changed with `root.key.last-rotation` and the first voter's set-up. | As strict: `--lost-record` has the former assertion, and the other script only waits in its set-up. |
+| With the origin down: mirrors 1, 5 and 34 generations behind, an undo, a rotation, a partial mirror, and an index that returns to earlier content. | No early request. [A partial mirror was never used](bugs/partial-mirror-is-never-used.md). Content with two paths needs a current mirror, as documented. |
+| Eight replacements, corruptions and withdrawals of an exported file. | [Withdrawn content was preserved](bugs/replaced-export-file-keeps-withdrawn-content.md). |
+
+## Guides
+
+The shell blocks of the setup, replicas and recovery guides ran as written. The setup used the package in eight Debian 12 roots with their own
+network namespaces. A script stood in for systemd, with each unit's command and user, so the units' sandboxes and sockets are unchecked.
+The replicas guide lacked a wait for the origin. `doctor` on a stopped origin advises restarting the peer, which is a known issue.
+
+## The merge of the scenario libraries
+
+A program compared the returned conditions and the number of assertions of the scripts at f16bded and 13696d09, and the model read every differing condition
+and 15 random scripts. Each inverted condition is the exact negation. Eight differ otherwise; they are stricter, or follow a changed promise.
