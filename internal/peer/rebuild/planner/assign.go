@@ -10,6 +10,8 @@ import (
 type schedule struct {
 	// idleTimes holds the time at which each worker ends its last part.
 	idleTimes []float64
+	// pendingSeconds is the processor time of the assigned parts that have not started.
+	pendingSeconds float64
 	// deltaBytes is the remainder of the assigned deltas. networkBytes adds that of all unassigned packages.
 	deltaBytes, networkBytes int64
 }
@@ -78,9 +80,24 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 		(shortUpgradeDuration - now.Sub(p.startTime)).Seconds(),
 		maxTimeShare*float64(current.networkBytes+savedBytes)/rate)
 
+	// The plain packages save the most bytes for their processor time, so they are assigned first. The deltas of the
+	// others arrive first, so those start with the plain packages' work, but without their wait for the network.
+	initial := current
+	current = p.assignUnits(current, true, rate, toleratedTime, now)
+	current.deltaBytes, current.idleTimes = 0, initial.idleTimes
+	for workerIndex := range current.idleTimes {
+		current.idleTimes[workerIndex] += current.pendingSeconds / float64(len(current.idleTimes))
+	}
+	p.assignUnits(current, false, rate, toleratedTime, now)
+}
+
+// assignUnits returns current with the assigned units of the packages that have isIndivisible.
+func (p *Planner) assignUnits(
+	current schedule, isIndivisible bool, rate, toleratedTime float64, now time.Time,
+) schedule {
 	for pkg, unit := range p.iterateUnits {
 		total := sumParts(unit)
-		if total.State == Failed {
+		if pkg.IsIndivisible != isIndivisible || total.State == Failed {
 			continue
 		}
 		if pkg.IsAwaited && !pkg.MinimizesBytes {
@@ -95,6 +112,7 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 			unit[partIndex].isAssigned = unit[partIndex].IsNeeded()
 		}
 	}
+	return current
 }
 
 // estimateRate returns the network's rate. Without a measurement, a plain package starts with its delta, whose rebuild
@@ -116,7 +134,7 @@ func (p *Planner) addUnit(
 		latency = 0 // The download would have the same.
 	}
 	next = schedule{
-		slices.Clone(current.idleTimes), current.deltaBytes,
+		slices.Clone(current.idleTimes), current.pendingSeconds, current.deltaBytes,
 		current.networkBytes - total.MissingBytes + total.MissingDeltaBytes,
 	}
 	for partIndex := range unit {
@@ -135,6 +153,7 @@ func (p *Planner) addUnit(
 		partEndTime := startTime + p.predictSeconds(part, now)
 		if endTime = max(endTime, partEndTime); part.State == Pending {
 			next.idleTimes[workerIndex] = partEndTime
+			next.pendingSeconds += partEndTime - startTime
 		}
 	}
 	return next, endTime

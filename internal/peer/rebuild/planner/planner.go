@@ -2,7 +2,8 @@
 // delta, and the network, which downloads it. It does no I/O and reads no clock.
 //
 // The packages form one queue, with the smallest ratio of delta size to package size first. The processor takes
-// parts from its start, and the network from its end, so that both finish together.
+// parts from its start, and the network from its end, so that both finish together. Plain packages follow the others:
+// their deltas keep the processor busy for the shortest time, but they have the first claim on it.
 // journal/delta-planning.md has the measurements behind the constants.
 package planner
 
@@ -193,7 +194,7 @@ func (p *Planner) FailPart(pkg *Package, partIndex int) {
 // downloads outside the queue.
 func (p *Planner) Update(now time.Time, otherBytes int64) {
 	slices.SortStableFunc(p.queue, func(a, b *Package) int {
-		return cmp.Or(compareFlags(a.IsAwaited, b.IsAwaited), compareFlags(a.IsIndivisible, b.IsIndivisible),
+		return cmp.Or(compareFlags(a.IsAwaited, b.IsAwaited), compareFlags(!a.IsIndivisible, !b.IsIndivisible),
 			cmp.Compare(a.DeltaRatio, b.DeltaRatio))
 	})
 	p.estimateSlowdown(now)
