@@ -37,6 +37,8 @@ type fakeArchive struct {
 
 	openFileCount   atomic.Int64
 	inputPieceCount atomic.Int64
+	// plainSize is that of the apt method's last request.
+	plainSize atomic.Int64
 }
 
 func (a *fakeArchive) Open(ctx context.Context, path string) (File, error) {
@@ -130,5 +132,6 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
 }
 
 func (a *fakeArchive) OpenForApt(ctx context.Context, request aptprotocol.Request) (File, error) {
+	a.plainSize.Store(request.Plain.Size)
 	return a.Open(ctx, request.Path)
 }

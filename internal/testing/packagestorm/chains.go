@@ -23,8 +23,8 @@ sed -i "s/^Version: .*/Version: $2/" "$3.tree/DEBIAN/control" &&
 dpkg-deb --root-owner-group -Zxz --threads-max=1 --build "$3.tree" "$3" && rm -rf "$3.tree"`
 
 // AddChains links the storm's pairs of class from pairsDirectory into outputDirectory, and adds a pair that leads to
-// the old side of each small one. Debian's archive has only two versions, so the third has the files of the new side.
-// Both deltas of such a chain are real, but one that skips the middle version would be unrealistically small.
+// the old side of each small one. Debian's archive has only two versions, so the third has the files of the old side.
+// A chain thus costs a further step but hardly more bytes, and a delta that skips the middle version has a real size.
 func AddChains(ctx context.Context, pairsDirectory, class, outputDirectory string, threadCount int) error {
 	pairs, err := selectPairs(pairsDirectory, class)
 	if err != nil {
@@ -62,9 +62,9 @@ func createEarlierPair(ctx context.Context, pair deltabench.Pair, directory stri
 	earlier.Old.Path = pair.Old.Path[:architectureOffset] + "~1" + pair.Old.Path[architectureOffset:]
 	outputPath := filepath.Join(directory, earlier.Old.Path)
 	output, err := testbed.NewCommand(ctx, "sh", "-c", repackScript, "sh",
-		filepath.Join(directory, pair.New.Path), earlier.Old.Version, outputPath).CombinedOutput()
+		filepath.Join(directory, pair.Old.Path), earlier.Old.Version, outputPath).CombinedOutput()
 	if err != nil {
-		return earlier, fmt.Errorf("repack %s: %w: %s", pair.New.Path, err, output)
+		return earlier, fmt.Errorf("repack %s: %w: %s", pair.Old.Path, err, output)
 	}
 	info, err := os.Stat(outputPath)
 	if err == nil {

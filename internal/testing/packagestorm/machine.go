@@ -165,9 +165,11 @@ func (u *upgrader) replayHistory(ctx context.Context) error {
 		return err
 	}
 	var paths []string
+	directory := u.joinPath("import")
+	err := os.Mkdir(directory, 0o755)
 	for _, pairIndex := range machine.Installed {
 		for _, change := range u.listChanges(pairIndex, 1, machine.Generation) {
-			paths = append(paths, change.New.Path, change.formatDeltaPath())
+			paths, err = append(paths, change.New.Path), errors.Join(err, u.copyUsedDeltas(change, directory))
 		}
 	}
 	if u.HasStoredPackages && (u.bases[u.machineIndex].storesPackages || !u.HasInstalledFiles) {
@@ -177,9 +179,8 @@ func (u *upgrader) replayHistory(ctx context.Context) error {
 	}
 	slices.Sort(paths)
 	paths = slices.Compact(paths)
-	directory := u.joinPath("import")
-	err := u.putValue(ctx, fmt.Sprint("held/", u.machineIndex), nil)
-	if err := errors.Join(err, os.Mkdir(directory, 0o755), u.linkFromPool(directory, paths...)); err != nil {
+	putErr := u.putValue(ctx, fmt.Sprint("held/", u.machineIndex), nil)
+	if err := errors.Join(err, putErr, u.linkFromPool(directory, paths...)); err != nil {
 		return err
 	}
 	if _, err := u.peer.RunCommand(ctx, "import", directory); err != nil ||

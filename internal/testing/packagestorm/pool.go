@@ -53,12 +53,6 @@ type packagePair struct {
 	Earlier *packagePair `json:"-"`
 }
 
-// formatDeltaPath returns the path, relative to the pool directory and to an origin's state directory, of the
-// pair's prepared delta.
-func (p packagePair) formatDeltaPath() string {
-	return "deltas/" + p.New.SHA256.String() + "-" + p.Old.SHA256.String()
-}
-
 // selectPairs returns the pairs of class that a desktop or a server has.
 func selectPairs(pairsDirectory, class string) ([]deltabench.Pair, error) {
 	pairs, err := deltabench.ReadPairs(pairsDirectory)

@@ -156,12 +156,8 @@ func (h *host) collectResults(ctx context.Context, machineIndexes []int) (result
 func (h *host) publishGeneration(ctx context.Context, origin *testbed.Node, generation int) (time.Duration, error) {
 	archiveDirectory := h.joinPath("archive")
 	err := h.writeArchive(generation)
-	for pairIndex := range h.pairs {
-		for _, change := range h.listChanges(pairIndex, generation, generation) {
-			if !h.BuildsDeltas || generation != h.timedGeneration() {
-				err = errors.Join(err, h.linkFromPool(origin.StateDirectory, change.formatDeltaPath()))
-			}
-		}
+	if err == nil && (!h.BuildsDeltas || generation != h.timedGeneration()) {
+		err = h.prepareDeltas(ctx, origin, generation)
 	}
 	if err != nil {
 		return 0, err
