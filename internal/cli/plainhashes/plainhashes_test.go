@@ -80,7 +80,8 @@ func TestListHasOnlyCompressedPackagesAndIgnoresAnEarlierList(t *testing.T) {
 	for _, expectedComputedCount := range []int{3, 0} {
 		s.writeFile(listPath, plainlist.Encode(map[index.Hash]plainlist.Form{sha256.Sum256(published): {Size: 1}}))
 		summary := s.writeLists()
-		if actual := s.readFile(listPath); !bytes.Equal(actual, expected) || summary.ComputedCount != expectedComputedCount {
+		actual := s.readFile(listPath)
+		if !bytes.Equal(actual, expected) || summary.ComputedCount != expectedComputedCount {
 			t.Errorf("expected %q and %d computed, actual %q and %+v", expected, expectedComputedCount, actual, summary)
 		}
 	}

@@ -38,7 +38,8 @@ func TestOnlyALoopbackClientMayGetAPlainPackage(t *testing.T) {
 		serveArchive(t, addressListener{listener, net.TCPAddrFromAddrPort(netip.MustParseAddrPort(client))}, archive,
 			Config{AllowedNetworks: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}})
 		connection := dialGateway(t, listener.Addr().String())
-		connection.sendRequest("GET " + aptprotocol.Request{Path: "a.deb", Plain: plainlist.Form{Size: 7}}.FormatTarget())
+		request := aptprotocol.Request{Path: "a.deb", Plain: plainlist.Form{Size: 7}}
+		connection.sendRequest("GET " + request.FormatTarget())
 		connection.expectResponse(200, []byte{1})
 		if actualSize := archive.plainSize.Load(); actualSize != expectedSize {
 			t.Errorf("client %s: expected the plain size %d, actual %d", client, expectedSize, actualSize)
