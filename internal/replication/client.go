@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"pkgswarm/internal/concurrency/progress"
@@ -41,11 +42,28 @@ func newClient(identity *transport.Identity, replica index.Replica) client {
 			return nil, fmt.Errorf("%w: expected key %s, actual %s", transport.ErrUnexpectedIdentity,
 				replica.PublicKey, actualKey)
 		}
-		return conn, nil
+		return batchingConn{conn}, nil
 	}
 	return client{transport: &http.Transport{
 		DialContext: dial, MaxIdleConnsPerHost: uploadConcurrency + 1, DisableCompression: true,
+		WriteBufferSize: bodyBufferSize,
 	}}
+}
+
+// batchingConn sends the TLS records of each write with one system call.
+type batchingConn struct{ *transport.Conn }
+
+func (c batchingConn) Write(data []byte) (int, error) {
+	if err := c.WriteBatch(data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// sizedBody is a request body whose length is known, so that net/http does not divide it into small chunks.
+type sizedBody struct {
+	io.Reader
+	size int64
 }
 
 // sendRequest returns the body of a successful response.
@@ -59,6 +77,9 @@ func (c client) sendRequest(ctx context.Context, path string, query url.Values, 
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, requestURL, body)
 	if err != nil {
 		return nil, err
+	}
+	if sized, isSized := body.(sizedBody); isSized {
+		request.ContentLength = sized.size
 	}
 	// Every request is idempotent. This key lets net/http repeat one whose idle connection was closed.
 	request.Header["Idempotency-Key"] = nil
@@ -100,30 +121,38 @@ func (c client) sendList(
 
 // sendFiles returns nil once the replica durably has each of blobs that source has.
 func (c client) sendFiles(ctx context.Context, source *store.Store, reads *sharedReads, blobs []index.Blob) error {
+	var files []*store.File
+	var size int64
+	blobs = slices.DeleteFunc(slices.Clone(blobs), func(blob index.Blob) bool {
+		file, isStored := source.AcquireHash(blob.SHA256)
+		if isStored {
+			files, size = append(files, file), size+int64(encodedBlobSize)+blob.Size
+		}
+		return !isStored
+	})
 	reader, writer := io.Pipe()
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		writer.CloseWithError(writeFiles(writer, source, reads, blobs))
+		writer.CloseWithError(writeFiles(writer, reads, blobs, files))
 	}()
-	_, err := c.sendRequest(ctx, filesPath, nil, reader)
+	_, err := c.sendRequest(ctx, filesPath, nil, sizedBody{reader, size})
 	reader.Close()
 	<-finished
+	for _, file := range files {
+		file.Release()
+	}
 	return err
 }
 
-func writeFiles(output io.Writer, source *store.Store, reads *sharedReads, blobs []index.Blob) error {
+// writeFiles writes each of blobs and the file at its index.
+func writeFiles(output io.Writer, reads *sharedReads, blobs []index.Blob, files []*store.File) error {
 	buffered := bufio.NewWriterSize(output, bodyBufferSize)
-	for _, blob := range blobs {
-		file, isStored := source.AcquireHash(blob.SHA256)
-		if !isStored {
-			continue
-		}
+	for blobIndex, blob := range blobs {
 		_, err := buffered.Write(appendBlob(nil, blob))
 		if err == nil {
-			err = reads.copyFile(buffered, file)
+			err = reads.copyFile(buffered, files[blobIndex])
 		}
-		file.Release()
 		if err != nil {
 			return fmt.Errorf("send file %s: %w", blob.SHA256, err)
 		}

@@ -82,8 +82,8 @@ func (b Blob) PieceRange(pieceIndex int) (offset int64, length int) {
 // NeedsPieceHashes reports whether verifying a piece requires the piece hash list.
 func (b Blob) NeedsPieceHashes() bool { return b.Size > MinPieceSize }
 
-// From minConcurrentHashSize on, HashBlob computes its two hashes on two cores, because the largest file of a publish
-// determines its duration. concurrentHashChunkSize is a multiple of every piece size.
+// From minConcurrentHashSize on, HashBlob reads and computes its two hashes on three cores, because the largest file of
+// a publish determines its duration. concurrentHashChunkSize is a multiple of every piece size.
 const (
 	minConcurrentHashSize   = 16 << 20
 	concurrentHashChunkSize = 4 * MaxPieceSize
@@ -109,22 +109,30 @@ func HashBlob(content io.Reader, size int64) (Blob, []byte, error) {
 	if isConcurrent {
 		bufferSize = concurrentHashChunkSize
 	}
-	buffer := make([]byte, bufferSize)
+	buffer, hashedBuffer := make([]byte, bufferSize), []byte(nil)
+	if isConcurrent {
+		hashedBuffer = make([]byte, bufferSize)
+	}
 	var pieceHashes []byte
+	var hashers sync.WaitGroup
 	for offset := int64(0); offset < size; offset += bufferSize {
 		chunk := buffer[:min(bufferSize, size-offset)]
-		if _, err := io.ReadFull(content, chunk); err != nil {
+		_, err := io.ReadFull(content, chunk)
+		if hashers.Wait(); err != nil {
 			return Blob{}, nil, fmt.Errorf("read %d bytes at offset %d: %w", len(chunk), offset, err)
 		}
-		var pieceHasher sync.WaitGroup
 		if isConcurrent {
-			pieceHasher.Go(func() { pieceHashes = appendPieceHashes(pieceHashes, chunk, blob.PieceSize()) })
-		} else if blob.NeedsPieceHashes() {
+			hashers.Go(func() { pieceHashes = appendPieceHashes(pieceHashes, chunk, blob.PieceSize()) })
+			hashers.Go(func() { contentHasher.Write(chunk) })
+			buffer, hashedBuffer = hashedBuffer, buffer
+			continue
+		}
+		if blob.NeedsPieceHashes() {
 			pieceHashes = appendPieceHashes(pieceHashes, chunk, blob.PieceSize())
 		}
 		contentHasher.Write(chunk)
-		pieceHasher.Wait()
 	}
+	hashers.Wait()
 	contentHasher.Sum(blob.SHA256[:0])
 	if blob.NeedsPieceHashes() {
 		blob.PieceRoot = sha256.Sum256(pieceHashes)

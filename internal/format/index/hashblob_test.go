@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestHashBlobGivesTheSameHashesOnTwoCores(t *testing.T) {
+func TestHashBlobGivesTheSameHashesOnSeveralCores(t *testing.T) {
 	content := make([]byte, minConcurrentHashSize+concurrentHashChunkSize+1)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	for _, size := range []int{minConcurrentHashSize - 1, minConcurrentHashSize, len(content)} {
