@@ -22,6 +22,7 @@ The last column names what a later entry replaces.
 | [scheduler-ablation](scheduler-ablation.md) | What each scheduling rule gains by itself | |
 | [speed-floor](speed-floor.md) | Using idle mirrors while a client waits | For common files: [offload](offload.md) |
 | [offload](offload.md) | Leaving common files and prefetches to peers | |
+| [prefetch-pacing](prefetch-pacing.md) | When and in which order peers prefetch | |
 | [distribution-design](distribution-design.md) | Offers against pull, push and trees | |
 | [offer-protocol](offer-protocol.md) | Offers instead of have messages; lease delegation | |
 | [piece-size](piece-size.md) | The minimum piece size | |
@@ -41,6 +42,8 @@ The last column names what a later entry replaces.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [late-deltas](late-deltas.md) | Publishing deltas after their generation, without a head | |
+| [direct-and-sibling-deltas](direct-and-sibling-deltas.md) | Deltas for lagging machines, and between packages | |
 | [delta-patch](delta-patch.md) | Coding a package's content as a difference | |
 | [delta-rebuild-speed](delta-rebuild-speed.md) | Reproducing xz output quickly | |
 | [delta-bases](delta-bases.md) | Publishing deltas, and rebuilding from installed files or a stored package | |
