@@ -24,7 +24,8 @@ dpkg --verify alpha beta; dpkg --audit"""
 
 def upgrade_machine(machine):
     output = machine.require_success(f"{PROGRAM} --yes upgrade")
-    return re.sub(r"(?m)^(Fetched .*) in .*", r"\1", output) + machine.require_success(DESCRIBE_SCRIPT)
+    # The duration and the host's free space vary.
+    return re.sub(r"(?m)^(Fetched .*) in .*|/ .* available$", r"\1", output) + machine.require_success(DESCRIBE_SCRIPT)
 
 
 def check_promise():

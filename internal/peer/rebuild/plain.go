@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"time"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/delta"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/plainlist"
@@ -18,6 +20,9 @@ import (
 // maxPlainCostShare of the published form's cost is the most that the plain form may cost. Otherwise, as with
 // compressed kernel modules, the published form is better: the network can supply some of its parts.
 const maxPlainCostShare = 0.6
+
+// installationTimeout is the time within which dpkg is expected to install a plain package.
+const installationTimeout = 15 * time.Minute
 
 // PlainFile is the verified plain form of a package, in an unnamed file.
 type PlainFile struct {
@@ -49,6 +54,16 @@ func WithoutDeltas(ctx context.Context) context.Context {
 // Otherwise it returns nil. The caller then fetches whatever is missing of the published file, [WithoutDeltas].
 func (r *Rebuilder) FetchPlain(ctx context.Context, location index.Location, expected plainlist.Form) *PlainFile {
 	return r.rebuildPackage(ctx, location, expected)
+}
+
+// waitForInstallation delays the prefetch of a package that apt has just received in the plain form. dpkg is about to
+// replace its base, so a rebuild would end in a download. The prefetch is canceled once dpkg's status changes.
+// The result is false if ctx has ended.
+func (r *Rebuilder) waitForInstallation(ctx context.Context, contentHash index.Hash) bool {
+	r.mutex.Lock()
+	delay := time.Until(r.plainTimes[contentHash].Add(installationTimeout))
+	r.mutex.Unlock()
+	return delay <= 0 || notify.WaitForDelay(ctx, delay)
 }
 
 // selectForm switches to the published form unless header yields the expected plain form at a much lower cost.
@@ -112,7 +127,13 @@ func (j *job) finishPlainForm() {
 	j.plainFile = &PlainFile{file: output, size: j.worker.outputBytes, rebuilder: r}
 	j.worker.Output, j.worker.outputBytes = nil, 0
 	j.countRebuiltBytes(j.target.Size)
-	r.updateState(func() { r.statistics.PlainPackageTotal++ })
+	r.updateState(func() {
+		r.statistics.PlainPackageTotal++
+		maps.DeleteFunc(r.plainTimes, func(_ index.Hash, past time.Time) bool {
+			return time.Since(past) > installationTimeout
+		})
+		r.plainTimes[j.target.SHA256] = time.Now()
+	})
 }
 
 // resumePlainForm makes a job whose deltas are stored use them, because an earlier one may have reported its result.

@@ -105,8 +105,10 @@ type Rebuilder struct {
 	wholeBytes int64
 	// scratchBytes is the sum of the scratchBytes of all workers.
 	scratchBytes int64
-	statistics   Statistics
-	logTime      time.Time
+	// plainTimes holds the time of each recent rebuild of a plain form, by the hash of the published file.
+	plainTimes map[index.Hash]time.Time
+	statistics Statistics
+	logTime    time.Time
 }
 
 // New returns a Rebuilder, which rebuilds only while [Rebuilder.Run] runs.
@@ -115,7 +117,7 @@ func New(config Config) *Rebuilder {
 	return &Rebuilder{
 		Network: config.Network, config: config, installed: installedPackages{statusPath: config.DpkgStatusPath},
 		planRequests: make(chan struct{}, 1), planner: planner.Planner{WorkerCount: workerCount},
-		jobs: map[index.Hash]*job{},
+		jobs: map[index.Hash]*job{}, plainTimes: map[index.Hash]time.Time{},
 	}
 }
 
@@ -209,6 +211,9 @@ func (r *Rebuilder) rebuildPackage(ctx context.Context, location index.Location,
 		r.config.LateDeltas.FetchResults(ctx, pending)
 	}
 	for r.config.Mode != ModeOff && ctx.Err() == nil {
+		if !isAwaited(ctx) && !r.waitForInstallation(ctx, location.SHA256) {
+			break
+		}
 		chain, isFound := r.findChain(location)
 		if !isFound {
 			break

@@ -3,6 +3,7 @@ package rebuild
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"iter"
@@ -20,8 +21,10 @@ import (
 	"pkgswarm/internal/delta"
 	"pkgswarm/internal/delta/deltatest"
 	"pkgswarm/internal/delta/deltaworker"
+	"pkgswarm/internal/delta/plainform"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/plainlist"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/testcheck"
@@ -179,5 +182,39 @@ func TestFetchCommitsAPackageThatHasAllItsPieces(t *testing.T) {
 	testcheck.RequireNoError(t, rebuilder.Fetch(ctx, target))
 	if !file.IsComplete() {
 		t.Error("expected a complete package after Fetch")
+	}
+}
+
+func describePlainForm(t *testing.T) plainlist.Form {
+	_, content := buildPackages()
+	var plain bytes.Buffer
+	testcheck.RequireNoError(t, plainform.Write(&plain, newReader(content)))
+	return plainlist.Form{SHA256: sha256.Sum256(plain.Bytes()), Size: int64(plain.Len())}
+}
+
+func TestPrefetchWaitsForTheInstallationOfAPlainPackage(t *testing.T) {
+	rebuilder, target := startRebuilder(t)
+	file := rebuilder.FetchPlain(demand.WithClient(t.Context(), demand.NewClient(), 0), target, describePlainForm(t))
+	if file == nil {
+		t.Fatal("expected the plain form")
+	}
+	file.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	testcheck.RequireError(t, rebuilder.Fetch(ctx, target), context.DeadlineExceeded)
+	if rebuilder.scratchBytes != 0 {
+		t.Errorf("reserved scratch space: expected 0, actual %d", rebuilder.scratchBytes)
+	}
+}
+
+func TestWrongPlainFormYieldsThePublishedFile(t *testing.T) {
+	for _, sizeChange := range []int64{0, 2} {
+		rebuilder, target := startRebuilder(t)
+		expected := plainlist.Form{Size: describePlainForm(t).Size + sizeChange}
+		file := rebuilder.FetchPlain(demand.WithClient(t.Context(), demand.NewClient(), 0), target, expected)
+		if isComplete := rebuilder.config.Store.IsComplete(target.SHA256); file != nil || !isComplete {
+			t.Errorf("size changed by %d: expected only the published file, actual %v and %t",
+				sizeChange, file, isComplete)
+		}
 	}
 }
