@@ -12,7 +12,7 @@ import (
 func main() {
 	root := &cobra.Command{Use: "pkgswarm-bench", Short: "Measure pkgswarm on seeded workloads"}
 	root.AddCommand(newScenarioCommands()...)
-	root.AddCommand(newBufferbloatCommand())
+	root.AddCommand(newBufferbloatCommand(), newGatewayLoadCommand())
 	root.AddCommand(newTrackerCommand())
 	root.AddCommand(newDownloadPairsCommand(), newDeltaCodecCommand())
 	root.AddCommand(newFaultsCommand(), newLiesCommand(), newRollingUpgradeCommand())
