@@ -30,8 +30,9 @@ func (p *peer) createHeadSource() *headsource.Source {
 			defer pool.Close()
 			pool.FetchStates(ctx, onState)
 		},
-		ConnectNeighbors: p.connectNeighbors,
-		OnProgress:       p.handleHeadProgress,
+		EstimateSwarmSize: func() int { return p.tracker.SwarmSize() },
+		ConnectNeighbors:  p.connectNeighbors,
+		OnProgress:        p.handleHeadProgress,
 		OnStateChange: func() {
 			p.handleHeadProgress()
 			p.tracker.NotifyStateChanged()

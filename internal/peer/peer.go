@@ -224,6 +224,7 @@ func (p *peer) createNetworkComponents() error {
 		Logger: p.logger, OnMirrorReachability: p.heads.SetMirrorsReachable,
 		ListSuites: func() []mirror.Suite { return suites.ListSuites(p.switcher.Newest()) },
 	})
+	var serverDialer transport.UpgradeDialer
 	p.exchange = exchange.New(exchange.Config{
 		ID: identity.ID(), Store: p.store, Logger: p.logger, Servers: p.servers,
 		IsMirror:             p.exporter != nil || p.replicaKey != index.PublicKey{},
@@ -234,7 +235,7 @@ func (p *peer) createNetworkComponents() error {
 			if p.config.Sharing == SharingLAN {
 				return nil, errors.New("sharing mode lan forbids a session with the origin or a replica")
 			}
-			return transport.DialUpgrade(ctx, identity, server.SessionURL)
+			return serverDialer.Dial(ctx, identity, server.SessionURL)
 		},
 		ResolveKey:        p.locateKey,
 		OnMissing:         func(key index.BlobKey) { p.regenerator.RequestObject(key) },

@@ -30,7 +30,7 @@ func NewSourceLimiter(totalLimit, sourceLimit int) *SourceLimiter {
 // AcquireSlot counts one use by source until the idempotent result is called.
 // Loopback sources are subject to the total limit only.
 func (l *SourceLimiter) AcquireSlot(source netip.Addr) (release func(), err error) {
-	network, _ := source.Prefix(min(source.BitLen(), ipv6NetworkBits))
+	network := computeSourceNetwork(source)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.totalCount >= l.totalLimit {
@@ -50,6 +50,17 @@ func (l *SourceLimiter) AcquireSlot(source netip.Addr) (release func(), err erro
 			delete(l.sourceCounts, network)
 		}
 	}), nil
+}
+
+func (l *SourceLimiter) isSourceAtLimit(source netip.Addr) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.sourceCounts[computeSourceNetwork(source)] >= l.sourceLimit && !source.IsLoopback()
+}
+
+func computeSourceNetwork(source netip.Addr) netip.Prefix {
+	network, _ := source.Prefix(min(source.BitLen(), ipv6NetworkBits))
+	return network
 }
 
 // admitConnection calls openConnection if source is within the limits, and counts the connection until it is closed.

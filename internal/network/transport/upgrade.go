@@ -11,6 +11,10 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"pkgswarm/internal/format/index"
 )
@@ -19,6 +23,8 @@ import (
 const (
 	maxUpgradedConnections          = 4096
 	maxUpgradedConnectionsPerSource = 256
+	// maxUpgradeRate, in handshakes per second, takes about half a core.
+	maxUpgradeRate = 1000
 )
 
 const upgradeResponseFormat = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n"
@@ -30,6 +36,34 @@ var upgradeTransport = &http.Transport{
 	DisableKeepAlives:      true,
 	DisableCompression:     true,
 	MaxResponseHeaderBytes: 16 << 10,
+}
+
+// refusalError is a response that does not upgrade the connection.
+type refusalError struct {
+	protocol, status string
+	retryAfter       time.Duration
+}
+
+func (e *refusalError) Error() string {
+	return fmt.Sprintf("expected an upgrade to %s, received status %q", e.protocol, e.status)
+}
+
+// UpgradeDialer observes the retry times of overloaded servers. The zero value is ready for concurrent use.
+type UpgradeDialer struct {
+	// retryTimes maps the URL of a server to the time.Time before which it is not dialed.
+	retryTimes sync.Map
+}
+
+// Dial is like [DialUpgrade], but fails without a request until the retry time of the server's last refusal.
+func (d *UpgradeDialer) Dial(ctx context.Context, identity *Identity, originURL string) (*Conn, error) {
+	if retryTime, isSet := d.retryTimes.Load(originURL); isSet && time.Now().Before(retryTime.(time.Time)) {
+		return nil, fmt.Errorf("open session with origin %s: it has requested a retry after %v", originURL, retryTime)
+	}
+	conn, err := DialUpgrade(ctx, identity, originURL)
+	if refusal, isRefusal := errors.AsType[*refusalError](err); isRefusal {
+		d.retryTimes.Store(originURL, time.Now().Add(min(refusal.retryAfter, MaxRetryAfter)))
+	}
+	return conn, err
 }
 
 // DialUpgrade opens a session with the origin at originURL through an HTTP
@@ -76,7 +110,7 @@ func requestUpgrade(ctx context.Context, handlerURL, protocol string) (net.Conn,
 	stream, isUpgraded := response.Body.(io.ReadWriteCloser)
 	if !isUpgraded {
 		response.Body.Close()
-		return nil, fmt.Errorf("expected an upgrade to %s, received status %q", protocol, response.Status)
+		return nil, &refusalError{protocol, response.Status, ParseRetryAfter(response.Header.Get("Retry-After"))}
 	}
 	return upgradedSocket{Conn: socket, stream: stream}, nil
 }
@@ -92,7 +126,7 @@ func (s upgradedSocket) Read(buffer []byte) (int, error) { return s.stream.Read(
 func (s upgradedSocket) NetConn() net.Conn { return s.Conn }
 
 // UpgradeHandler returns the handler for [index.SessionPath]. It passes each
-// session to onSession, which owns it. Above its connection limits it answers 503.
+// session to onSession, which owns it. Above its limits it answers 503 with a retry time.
 func UpgradeHandler(identity *Identity, onSession func(*Conn)) http.Handler {
 	return ProtocolUpgradeHandler(identity, SessionProtocol, onSession)
 }
@@ -100,6 +134,8 @@ func UpgradeHandler(identity *Identity, onSession func(*Conn)) http.Handler {
 // ProtocolUpgradeHandler is [UpgradeHandler] for any protocol.
 func ProtocolUpgradeHandler(identity *Identity, protocol string, onConn func(*Conn)) http.Handler {
 	connections := NewSourceLimiter(maxUpgradedConnections, maxUpgradedConnectionsPerSource)
+	handshakes := rate.NewLimiter(maxUpgradeRate, maxUpgradeRate)
+	var retries RetrySchedule
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !strings.EqualFold(request.Header.Get("Upgrade"), protocol) {
 			writer.Header().Set("Upgrade", protocol)
@@ -108,13 +144,16 @@ func ProtocolUpgradeHandler(identity *Identity, protocol string, onConn func(*Co
 		}
 		source, _ := netip.ParseAddrPort(request.RemoteAddr)
 		conn, err := connections.admitConnection(source.Addr().Unmap(), func() (*Conn, error) {
+			if !handshakes.Allow() {
+				return nil, errConnectionLimit
+			}
 			return acceptUpgrade(request.Context(), identity, protocol, writer)
 		})
 		if err == nil {
 			conn.clientAddress = source.Addr().Unmap()
 			onConn(conn)
 		} else if errors.Is(err, errConnectionLimit) {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			retries.RefuseRequest(writer)
 		}
 	})
 }

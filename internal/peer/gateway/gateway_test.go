@@ -245,24 +245,12 @@ func TestFailureInsideTheBodyTruncatesTheResponse(t *testing.T) {
 	}
 }
 
-func TestOversizedHeaderAndExcessConnectionsAreRefused(t *testing.T) {
-	expectClosed := func(client *testClient) {
-		t.Helper()
-		if _, err := client.reader.ReadByte(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
-			t.Errorf("expected a closed connection, actual error %v", err)
-		}
-	}
+func TestOversizedHeaderIsRefused(t *testing.T) {
 	client := dialGateway(t, startGateway(t, &fakeArchive{}, Config{}))
 	client.sendRequest("GET /" + strings.Repeat("x", service.MaxHeaderSize))
-	expectClosed(client)
-
-	address := startGateway(t, &fakeArchive{}, Config{})
-	for range maxConnectionCount {
-		client := dialGateway(t, address)
-		client.sendRequest("GET /missing")
-		client.expectResponse(404, nil)
+	if _, err := client.reader.ReadByte(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("expected a closed connection, actual error %v", err)
 	}
-	expectClosed(dialGateway(t, address))
 }
 
 func TestOnlyLoopbackAndListedNetworksAreAllowed(t *testing.T) {

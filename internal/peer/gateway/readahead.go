@@ -8,12 +8,15 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/service"
+	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/transfer/demand"
 )
 
@@ -23,13 +26,17 @@ const (
 	maxQueuedRequestSize  = 512 << 10
 )
 
+// minQueuedRequestCount requests of a connection are read even if other clients hold every read-ahead slot.
+const minQueuedRequestCount = 16
+
 // halfClosedTimeoutDivisor shortens the stall timeout for a client that has ended its input.
 const halfClosedTimeoutDivisor = 10
 
 // queuedRequest is a request that has been read and not yet answered.
 type queuedRequest struct {
-	header []byte
-	route  route
+	header           []byte
+	route            route
+	hasReadAheadSlot bool
 	// opening is nil unless the request's file is opened ahead of its response.
 	opening *fileOpening
 }
@@ -71,12 +78,16 @@ type readAheadConn struct {
 	net.Conn
 	socket  net.Conn
 	gateway *gateway
+	// slot counts a running handler as work, except during its writes.
+	slot *transport.Slot
 	// ctx is canceled when the client disconnects or the gateway stops.
 	ctx    context.Context
 	cancel context.CancelFunc
 	// requests holds the requests whose handler has not started.
-	requests   chan queuedRequest
+	requests   chan *queuedRequest
 	queuedSize *semaphore.Weighted
+	// dequeued signals that a request has left requests.
+	dequeued chan struct{}
 	// handlerMutex is held while a handler runs.
 	handlerMutex sync.Mutex
 	// stallCount is the number of consecutive responses that timed out. handlerMutex guards it.
@@ -88,28 +99,37 @@ type readAheadConn struct {
 	closed     chan struct{}
 }
 
-func (g *gateway) startReadAhead(ctx context.Context, socket net.Conn) *readAheadConn {
+// startReadAhead waits for a connection slot. It takes ownership of socket.
+func (g *gateway) startReadAhead(ctx context.Context, socket net.Conn) (net.Conn, error) {
+	// One address may be a proxy of many clients, so only the total limit applies.
+	slot, err := g.connectionSlots.WaitForSlot(ctx, netip.IPv6Loopback(), func() { socket.Close() })
+	if err != nil {
+		socket.Close()
+		return nil, err
+	}
 	serverEnd, forwarderEnd := net.Pipe()
 	connection := &readAheadConn{
 		Conn:       serverEnd,
 		socket:     socket,
 		gateway:    g,
-		requests:   make(chan queuedRequest, maxQueuedRequestCount),
+		requests:   make(chan *queuedRequest, maxQueuedRequestCount),
+		slot:       slot,
+		dequeued:   make(chan struct{}, 1),
 		queuedSize: semaphore.NewWeighted(maxQueuedRequestSize),
 		closed:     make(chan struct{}),
 	}
 	ctx = context.WithValue(ctx, localClientContextKey{}, isClientAllowed(socket.RemoteAddr(), nil))
 	connection.ctx, connection.cancel = context.WithCancel(demand.WithClient(ctx, demand.NewClient(), 0))
 	// A header leaves this queue before its request leaves connection.requests, so a send never blocks.
-	headers := make(chan []byte, maxQueuedRequestCount)
+	headers := make(chan *[]byte, maxQueuedRequestCount)
 	g.workers.Go(func() {
 		defer forwarderEnd.Close()
 		for header := range headers {
-			_, _ = forwarderEnd.Write(header) // Fails only after Close, which also ends readRequests.
+			_, _ = forwarderEnd.Write(*header) // Fails only after Close, which also ends readRequests.
 		}
 	})
 	g.workers.Go(func() {
-		defer g.connectionSlots.Release(1)
+		defer slot.Release()
 		if isHalfClosed := connection.readRequests(headers); isHalfClosed {
 			connection.waitForResponses()
 		}
@@ -123,11 +143,11 @@ func (g *gateway) startReadAhead(ctx context.Context, socket net.Conn) *readAhea
 			connection.releaseRequest(request)
 		}
 	})
-	return connection
+	return connection, nil
 }
 
 // readRequests queues requests until the client's input ends. It reports whether the client may still be reading.
-func (c *readAheadConn) readRequests(headers chan<- []byte) (isHalfClosed bool) {
+func (c *readAheadConn) readRequests(headers chan<- *[]byte) (isHalfClosed bool) {
 	client := demand.FromContext(c.ctx).Client
 	isApt := false
 	reader := bufio.NewReader(c.socket)
@@ -139,7 +159,7 @@ func (c *readAheadConn) readRequests(headers chan<- []byte) (isHalfClosed bool) 
 			return errors.Is(err, io.EOF) && !isApt
 		}
 		ctx := demand.WithClient(c.ctx, client, uint64(requestIndex))
-		queued := queuedRequest{header: header}
+		queued := &queuedRequest{header: header, hasReadAheadSlot: c.acquireReadAheadSlot()}
 		parseBuffer.Reset(bytes.NewReader(header))
 		if request, err := http.ReadRequest(parseBuffer); err != nil {
 			// net/http answers 400 and closes the connection, but only after 4 bytes. header has at least 3.
@@ -150,15 +170,37 @@ func (c *readAheadConn) readRequests(headers chan<- []byte) (isHalfClosed bool) 
 			if queued.route == routeRedirect {
 				// apt repeats this request only after its next response. Fetch the file meanwhile.
 				defer c.gateway.startOpening(ctx, request).close()
-			} else if queued.route == routeFile && c.gateway.readAheadSlots.TryAcquire(1) {
+			} else if queued.route == routeFile && queued.hasReadAheadSlot {
 				queued.opening = c.gateway.startOpening(ctx, request)
 			}
 		}
 		select {
 		case c.requests <- queued:
-			headers <- header
+			headers <- &header
 		case <-c.closed:
 			c.releaseRequest(queued)
+			return false
+		}
+	}
+}
+
+// acquireReadAheadSlot waits for a slot only while the connection has other requests to answer, so the
+// slots that other clients hold never block it. Meanwhile its further requests stay in the socket.
+func (c *readAheadConn) acquireReadAheadSlot() bool {
+	for {
+		select {
+		case c.gateway.readAheadSlots <- struct{}{}:
+			return true
+		default:
+		}
+		if len(c.requests) < minQueuedRequestCount {
+			return false
+		}
+		select {
+		case c.gateway.readAheadSlots <- struct{}{}:
+			return true
+		case <-c.dequeued:
+		case <-c.ctx.Done():
 			return false
 		}
 	}
@@ -201,21 +243,26 @@ func readHeader(reader io.ByteReader) ([]byte, error) {
 }
 
 // handleNextRequest passes the oldest queued request to handler, and then releases it.
-func (c *readAheadConn) handleNextRequest(handler func(queuedRequest)) {
+func (c *readAheadConn) handleNextRequest(handler func(*queuedRequest)) {
 	c.handlerMutex.Lock()
 	defer c.handlerMutex.Unlock()
 	request, ok := <-c.requests
 	if !ok {
 		panic(http.ErrAbortHandler)
 	}
+	notify.SendSignal(c.dequeued)
+	c.slot.AddWork(1)
+	defer c.slot.AddWork(-1)
 	defer c.releaseRequest(request)
 	handler(request)
 }
 
-func (c *readAheadConn) releaseRequest(request queuedRequest) {
+func (c *readAheadConn) releaseRequest(request *queuedRequest) {
 	if request.opening != nil {
 		request.opening.close()
-		c.gateway.readAheadSlots.Release(1)
+	}
+	if request.hasReadAheadSlot {
+		<-c.gateway.readAheadSlots
 	}
 	c.queuedSize.Release(int64(len(request.header)))
 }
@@ -224,6 +271,8 @@ func (c *readAheadConn) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	c.hasWritten = true
+	c.slot.AddWork(-1)
+	defer c.slot.AddWork(1)
 	return c.socket.Write(data)
 }
 

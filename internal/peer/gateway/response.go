@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/transfer/demand"
@@ -58,7 +60,7 @@ func (g *gateway) serveFile(
 	}
 
 	g.resetHeader(writer.Header(), request)
-	response := &fileResponse{ctx: ctx, writer: writer, onProgress: extendDeadlines}
+	response := &fileResponse{ctx: ctx, writer: writer, onProgress: extendDeadlines, largeBufferSlots: g.largeBufferSlots}
 	response.stopReports = g.startProgressReports(ctx, connection, request, extendDeadlines)
 	err := response.sendFile(request, opening)
 	response.stopReports()
@@ -110,7 +112,8 @@ type fileResponse struct {
 	// initialInputPieceCount is the result of file.CountInputPieces at the start of the response.
 	initialInputPieceCount int
 
-	pieceBuffer []byte
+	pieceBuffer      []byte
+	largeBufferSlots *semaphore.Weighted
 
 	statusCode    int
 	remainingSize int64
@@ -132,7 +135,8 @@ func (r *fileResponse) sendFile(request *http.Request, opening *fileOpening) err
 	pooled := pieceBufferPool.Get().(*[index.MaxPieceSize]byte)
 	defer pieceBufferPool.Put(pooled)
 	r.pieceBuffer = pooled[:]
-	if r.file.Size() >= largeFileSize {
+	if r.file.Size() >= largeFileSize && r.largeBufferSlots.TryAcquire(1) {
+		defer r.largeBufferSlots.Release(1)
 		r.pieceBuffer = make([]byte, largeBufferSize)
 	}
 

@@ -62,7 +62,7 @@ func parseArchivePath(request *http.Request) string {
 
 func (g *gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	connection := request.Context().Value(connectionContextKey{}).(*readAheadConn)
-	connection.handleNextRequest(func(queued queuedRequest) {
+	connection.handleNextRequest(func(queued *queuedRequest) {
 		_ = connection.SetWriteDeadline(time.Now().Add(g.StallTimeout)) // On a closed socket the write fails too.
 		switch queued.route {
 		case routeRefusal:

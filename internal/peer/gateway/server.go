@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -17,6 +18,7 @@ import (
 
 	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/network/transport"
 )
 
 const (
@@ -24,9 +26,13 @@ const (
 	// because apt repeats a request eight times after its own timeout.
 	DefaultStallTimeout = 100 * time.Second
 
-	// maxConnectionCount limits client connections. Further ones are closed at once.
-	maxConnectionCount = 512
-	// maxReadAheadCount limits the files that are open ahead of their response, over all connections.
+	// maxConnectionCount limits client connections. Further ones wait in the listen backlog.
+	maxConnectionCount = 4096
+	// A waiting client replaces one that has neither sent a request nor read a response for minBlockedTime.
+	minBlockedTime = 5 * time.Second
+	// maxLargeBufferCount limits the responses that have a buffer of largeBufferSize.
+	maxLargeBufferCount = 16
+	// maxReadAheadCount limits the requests that are read and opened ahead of their response, over all connections.
 	maxReadAheadCount = 4096
 )
 
@@ -46,13 +52,18 @@ type Config struct {
 	StallTimeout time.Duration
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
+
+	// connectionLimit, unless zero, replaces the result of computeConnectionLimit.
+	connectionLimit int
 }
 
 // gateway is the state shared by all connections.
 type gateway struct {
 	Config
-	connectionSlots *semaphore.Weighted
-	readAheadSlots  *semaphore.Weighted
+	connectionSlots  *transport.EvictingLimiter
+	largeBufferSlots *semaphore.Weighted
+	// readAheadSlots has one element for each queued request that holds a slot.
+	readAheadSlots chan struct{}
 	// workers tracks the goroutines that may use Archive.
 	workers sync.WaitGroup
 }
@@ -70,10 +81,12 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if config.Admin == nil {
 		config.Admin = http.NotFoundHandler()
 	}
+	connectionLimit := cmp.Or(config.connectionLimit, computeConnectionLimit())
 	g := &gateway{
-		Config:          config,
-		connectionSlots: semaphore.NewWeighted(maxConnectionCount),
-		readAheadSlots:  semaphore.NewWeighted(maxReadAheadCount),
+		Config:           config,
+		connectionSlots:  transport.NewEvictingLimiter(connectionLimit, connectionLimit, minBlockedTime),
+		largeBufferSlots: semaphore.NewWeighted(maxLargeBufferCount),
+		readAheadSlots:   make(chan struct{}, maxReadAheadCount),
 	}
 	defer g.workers.Wait()
 	server := &http.Server{
@@ -91,6 +104,15 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	)
 }
 
+// computeConnectionLimit leaves three quarters of the process's file descriptors to files and sessions.
+func computeConnectionLimit() int {
+	var fileLimit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) != nil {
+		return maxConnectionCount
+	}
+	return int(min(fileLimit.Cur/4, maxConnectionCount))
+}
+
 // clientListener applies the allow list and the connection limit.
 type clientListener struct {
 	net.Listener
@@ -102,24 +124,18 @@ type clientListener struct {
 func (l *clientListener) Accept() (net.Conn, error) {
 	for {
 		connection, err := l.Listener.Accept()
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, err
-		case !isClientAllowed(connection.RemoteAddr(), l.gateway.AllowedNetworks):
-			l.refuseConnection(connection, "the address is not in --http-allow")
-		case !l.gateway.connectionSlots.TryAcquire(1):
-			l.refuseConnection(connection, "too many connections")
-		default:
-			return l.gateway.startReadAhead(l.ctx, connection), nil
 		}
+		if isClientAllowed(connection.RemoteAddr(), l.gateway.AllowedNetworks) {
+			return l.gateway.startReadAhead(l.ctx, connection)
+		}
+		l.refusalLog.Do(func() {
+			l.gateway.Logger.Warn("gateway refused a client",
+				"client", connection.RemoteAddr(), "reason", "the address is not in --http-allow")
+		})
+		connection.Close()
 	}
-}
-
-func (l *clientListener) refuseConnection(connection net.Conn, reason string) {
-	l.refusalLog.Do(func() {
-		l.gateway.Logger.Warn("gateway refused a client", "client", connection.RemoteAddr(), "reason", reason)
-	})
-	connection.Close()
 }
 
 func isClientAllowed(client net.Addr, allowedNetworks []netip.Prefix) bool {

@@ -3,7 +3,6 @@ package headsource
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +36,10 @@ const (
 	polledServerCount = 3
 	// reliableTrackerPollFactor lengthens the poll interval while a tracker pushes heads.
 	reliableTrackerPollFactor = 20
+	// Without a tracker, each smallSwarmSize peers lengthen the poll interval by Config.PollInterval, up to that factor.
+	// In a larger swarm, a query asks every server only if the origin has not confirmed within sampleTimeout.
+	smallSwarmSize = 2000
+	sampleTimeout  = remainingAnswersTimeout / 2
 	// dialedContactCount is the number of remembered peers that one query dials.
 	dialedContactCount = 8
 )
@@ -231,67 +234,20 @@ func (s *Source) queryAllServers(ctx context.Context, round *queryRound, timeout
 	s.changes.NotifyAll()
 }
 
-// listServers returns the URLs of the content servers and the mirrors. A replica cannot confirm its own state.
-func (s *Source) listServers() []string {
-	roster := s.config.States.Roster().OmitReplica(s.config.ReplicaKey)
-	return append(roster.ContentServerURLs(), roster.Mirrors...)
-}
-
-// queryServers adopts the states at serverURLs, and calls onConfirmation for each that has the newest head.
-func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfirmation func()) {
-	var hasServerAnswer atomic.Bool
-	defer func() { s.hasServerContact.Store(hasServerAnswer.Load()) }()
-	queryGroup := func(groupURLs []string, isOrigin bool) (hasAnswer bool) {
-		s.config.FetchStates(ctx, groupURLs, func(encodedState []byte) {
-			if s.Receive(encodedState) != nil {
-				return
-			}
-			hasAnswer = true
-			hasServerAnswer.Store(true)
-			if s.config.States.State().HasHeadOf(encodedState) {
-				if isOrigin {
-					s.hasAuthorityAnswer.Store(true)
-				}
-				s.recordAnswer()
-				onConfirmation()
-			}
-		})
-		return hasAnswer
-	}
-	var contentServerQueries sync.WaitGroup
-	defer contentServerQueries.Wait()
-	roster := s.config.States.Roster()
-	contentServerURLs := roster.ContentServerURLs()
-	var mirrorURLs []string
-	for _, serverURL := range serverURLs {
-		if slices.Contains(contentServerURLs, serverURL) {
-			// A replica may be behind, so it confirms a state only as a mirror does.
-			contentServerQueries.Go(func() { queryGroup([]string{serverURL}, serverURL == roster.OriginURL) })
-		} else {
-			mirrorURLs = append(mirrorURLs, serverURL)
-		}
-	}
-	if len(mirrorURLs) == 0 {
-		return
-	}
-	// A query that the origin's confirmation has canceled says nothing about a slow mirror.
-	if hasAnswer := queryGroup(mirrorURLs, false); hasAnswer || !errors.Is(context.Cause(ctx), context.Canceled) {
-		s.areMirrorsUnreachable.Store(!hasAnswer)
-	}
-}
-
 func (s *Source) runPolls(ctx context.Context) {
 	for tickCount := 1; notify.WaitForDelay(ctx, backoff.AddJitter(s.config.PollInterval)); tickCount++ {
 		isTrackerUnreliable := s.isTrackerUnreliable.Load()
-		if !isTrackerUnreliable && tickCount%reliableTrackerPollFactor != 0 {
+		pollFactor := reliableTrackerPollFactor
+		if isTrackerUnreliable {
+			pollFactor = min(1+s.config.EstimateSwarmSize()/smallSwarmSize, pollFactor)
+			s.connectNeighbors()
+		}
+		if tickCount%pollFactor != 0 {
 			continue
 		}
 		serverURLs := s.config.States.Roster().Mirrors
 		if isTrackerUnreliable || len(serverURLs) < polledServerCount {
 			serverURLs = s.listServers()
-		}
-		if isTrackerUnreliable {
-			s.connectNeighbors()
 		}
 		pollContext, cancel := progress.WithTimeout(ctx, serverTimeout)
 		s.queryServers(pollContext, SampleItems(serverURLs, polledServerCount), func() {})

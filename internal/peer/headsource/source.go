@@ -27,7 +27,7 @@ type Config struct {
 	Contacts []discovery.Contact
 	// ReplicaKey is zero unless the peer is one of the roster's replicas.
 	ReplicaKey index.PublicKey
-	// PollInterval is the longest time between two polls while no tracker can be relied on.
+	// PollInterval is the longest time between two polls in a small swarm while no tracker can be relied on.
 	PollInterval time.Duration
 	Logger       *slog.Logger
 
@@ -35,6 +35,8 @@ type Config struct {
 	SynchronizeTracker func(context.Context) error
 	// FetchStates passes the state of each server that answers to onState, one call at a time.
 	FetchStates func(ctx context.Context, serverURLs []string, onState func(encodedState []byte))
+	// EstimateSwarmSize returns the number of online peers, also during a tracker outage, or zero.
+	EstimateSwarmSize func() int
 	// ConnectNeighbors dials contacts if the peer has no session. It reports whether it dialed any.
 	ConnectNeighbors func(contacts []discovery.Contact) bool
 	// OnStateChange is called after the signed state has changed.

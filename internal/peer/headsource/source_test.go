@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -47,14 +48,15 @@ type fixture struct {
 	network       atomic.Pointer[network]
 	requestCount  atomic.Int64
 	// Each state follows paddingSize bytes, which arrive at bytesPerSecond.
-	paddingSize, bytesPerSecond atomic.Int64
-	activeRequestCount          atomic.Int64
+	paddingSize, bytesPerSecond   atomic.Int64
+	activeRequestCount            atomic.Int64
+	swarmSize, queriedServerCount atomic.Int64
 }
 
 // startSource runs a source that has generation 2, and returns when its first query has ended.
-func startSource(t *testing.T, initial network) *fixture {
+func startSource(t *testing.T, initial network, otherMirrorURLs ...string) *fixture {
 	swarm := indextest.NewSwarm(t, "127.0.0.1:3")
-	swarm.Roster.Mirrors = []string{mirrorURL}
+	swarm.Roster.Mirrors = append(otherMirrorURLs, mirrorURL)
 	f := &fixture{encodedStates: map[int][]byte{}}
 	for generation := 1; generation <= 3; generation++ {
 		f.encodedStates[generation] = swarm.NewStateAt(uint64(generation)).Encode()
@@ -67,8 +69,9 @@ func startSource(t *testing.T, initial network) *fixture {
 		States: states, PollInterval: pollInterval, Logger: slog.New(slog.DiscardHandler),
 		Contacts:           []discovery.Contact{{ID: pastID}},
 		SynchronizeTracker: f.synchronizeTracker, FetchStates: f.fetchStates,
-		ConnectNeighbors: func([]discovery.Contact) bool { return false },
-		OnStateChange:    func() {}, OnProgress: func() {},
+		EstimateSwarmSize: func() int { return int(f.swarmSize.Load()) },
+		ConnectNeighbors:  func([]discovery.Contact) bool { return false },
+		OnStateChange:     func() {}, OnProgress: func() {},
 	})
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -90,10 +93,11 @@ func (f *fixture) synchronizeTracker(ctx context.Context) error {
 // fetchStates makes the origin answer later than the mirror.
 func (f *fixture) fetchStates(ctx context.Context, serverURLs []string, onState func([]byte)) {
 	f.requestCount.Add(1)
+	f.queriedServerCount.Add(int64(len(serverURLs)))
 	f.activeRequestCount.Add(1)
 	defer f.activeRequestCount.Add(-1)
 	generation, delay := f.network.Load().originGeneration, 2*roundTrip
-	if serverURLs[0] == mirrorURL {
+	if strings.HasPrefix(serverURLs[0], mirrorURL) {
 		generation, delay = f.network.Load().mirrorGeneration, roundTrip
 	}
 	if generation == hanging {
@@ -183,6 +187,48 @@ func TestServersArePolledSoonOnlyWithoutAReliableTracker(t *testing.T) {
 			t.Errorf("generation after one poll interval: expected 3, actual %d", actual)
 		}
 	})
+}
+
+func TestLargeSwarmPollsNoMoreOftenWithoutATracker(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		f := startSource(t, network{nil, 2, 2})
+		f.swarmSize.Store(200_000)
+		countRequests := func(isTrackerReliable bool) int64 {
+			f.SetTrackerReliable(isTrackerReliable)
+			f.requestCount.Store(0)
+			time.Sleep(1000 * pollInterval)
+			return f.requestCount.Load()
+		}
+		if expected, actual := countRequests(true), countRequests(false); actual == 0 || actual > expected*11/10 {
+			t.Errorf("requests without a tracker: expected about %d, actual %d", expected, actual)
+		}
+	})
+}
+
+func TestLargeSwarmAsksEveryServerOnlyIfTheOriginDoesNotConfirm(t *testing.T) {
+	otherMirrorURLs := []string{mirrorURL + "/a", mirrorURL + "/b", mirrorURL + "/c", mirrorURL + "/d"}
+	const serverCount = 6
+	for _, test := range []struct {
+		swarmSize, expectedCount int64
+		originGeneration         int
+	}{
+		{100, serverCount, 3},
+		{200_000, polledServerCount, 3},
+		{200_000, serverCount, 2},
+		{200_000, serverCount, refusing},
+		{200_000, serverCount, hanging},
+	} {
+		testcheck.RunInBubble(t, func(t *testing.T) {
+			f := startSource(t, network{trackerclient.ErrDisconnected, 2, 2}, otherMirrorURLs...)
+			f.swarmSize.Store(test.swarmSize)
+			f.network.Store(&network{trackerclient.ErrDisconnected, test.originGeneration, 3})
+			f.queriedServerCount.Store(0)
+			testcheck.RequireNoError(t, f.Confirm(t.Context()))
+			if actual := f.queriedServerCount.Load(); actual != test.expectedCount {
+				t.Errorf("%+v: queried servers: actual %d", test, actual)
+			}
+		})
+	}
 }
 
 func TestNeitherANeighborNorAStaleMirrorMakesThePeerCurrent(t *testing.T) {

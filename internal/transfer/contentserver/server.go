@@ -13,7 +13,6 @@ import (
 	"path"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,16 +23,6 @@ import (
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
-)
-
-// Admission limits of the HTTP server. A transfer beyond them gets an empty 503 at once.
-const (
-	DefaultMaxTransfers     = 256
-	maxConnectionCount      = 8192
-	maxConnectionsPerSource = 512
-	maxTransfersPerSource   = 64
-	// writeStallTimeout ends a transfer whose client has stopped reading.
-	writeStallTimeout = time.Minute
 )
 
 // Config holds the dependencies of a [Server]. Its functions are called concurrently.
@@ -67,11 +56,18 @@ type Config struct {
 // that it lacks.
 type Server struct {
 	config                         Config
+	transfers                      *transport.EvictingLimiter
+	retries                        transport.RetrySchedule
 	sentBytes, refusedRequestCount atomic.Int64
 }
 
 // New returns a server, which does nothing until [Server.Serve].
-func New(config Config) *Server { return &Server{config: config} }
+func New(config Config) *Server {
+	return &Server{
+		config:    config,
+		transfers: transport.NewEvictingLimiter(config.MaxTransfers, maxTransfersPerSource, minTransferStallTime),
+	}
+}
 
 // SentBytes returns the number of body bytes sent.
 func (s *Server) SentBytes() int64 { return s.sentBytes.Load() }
@@ -81,7 +77,6 @@ func (s *Server) RefusedRequestCount() int64 { return s.refusedRequestCount.Load
 
 // Serve answers the requests of listener until ctx is canceled.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	transfers := transport.NewSourceLimiter(s.config.MaxTransfers, maxTransfersPerSource)
 	proxies := trustedProxies(s.config.TrustedProxies)
 	handler := func(writer http.ResponseWriter, request *http.Request) {
 		request.RemoteAddr = netip.AddrPortFrom(proxies.findClient(request), 0).String()
@@ -112,44 +107,15 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			writer.Header().Set("Cache-Control", "no-cache")
 			s.sendContent(writer, request, time.Time{}, bytes.NewReader(s.config.ReadState().Roster.EncodeWithdrawn()))
 		default:
-			release, err := transfers.AcquireSlot(parseSource(request.RemoteAddr))
-			if err != nil {
-				s.refusedRequestCount.Add(1)
-				writer.Header().Set("Retry-After", "1")
-				writer.WriteHeader(http.StatusServiceUnavailable)
-				return
-			}
-			defer release()
-			s.serveFile(writer, request, requestPath)
+			s.serveTransfer(writer, request, requestPath)
 		}
 	}
-	server := &http.Server{Handler: http.HandlerFunc(handler), ConnState: newConnectionLimit(proxies)}
+	connections := newConnectionTable(proxies)
+	server := &http.Server{
+		Handler:     http.HandlerFunc(handler),
+		ConnContext: connections.admitConnection, ConnState: connections.handleStateChange,
+	}
 	return service.ServeHTTP(ctx, server, listener)
-}
-
-// newConnectionLimit returns a hook that closes a connection above the limits at
-// once. An upgraded connection counts against the limits of sessions instead.
-func newConnectionLimit(proxies trustedProxies) func(net.Conn, http.ConnState) {
-	limiter := transport.NewSourceLimiter(maxConnectionCount, maxConnectionsPerSource)
-	var releases sync.Map
-	return func(connection net.Conn, state http.ConnState) {
-		switch state {
-		case http.StateNew:
-			source := parseSource(connection.RemoteAddr().String())
-			if proxies.containsAddress(source) {
-				source = netip.IPv6Loopback() // Only the total limit applies to loopback.
-			}
-			if release, err := limiter.AcquireSlot(source); err == nil {
-				releases.Store(connection, release)
-			} else {
-				connection.Close()
-			}
-		case http.StateHijacked, http.StateClosed:
-			if release, wasAdmitted := releases.LoadAndDelete(connection); wasAdmitted {
-				release.(func())()
-			}
-		}
-	}
 }
 
 func parseSource(remoteAddress string) netip.Addr {

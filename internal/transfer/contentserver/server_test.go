@@ -23,10 +23,13 @@ func (c *fakeConnection) Close() error {
 }
 
 func TestOneAddressCannotOccupyEveryConnection(t *testing.T) {
-	setState := newConnectionLimit(nil)
+	table := newConnectionTable(nil)
 	openConnection := func(lastOctet byte) *fakeConnection {
 		connection := &fakeConnection{lastOctet: lastOctet}
-		setState(connection, http.StateNew)
+		ctx := table.admitConnection(t.Context(), connection)
+		if admitted, isAdmitted := ctx.Value(connectionContextKey{}).(admittedConnection); isAdmitted {
+			admitted.slot.AddWork(1)
+		}
 		return connection
 	}
 	var last *fakeConnection
@@ -34,7 +37,7 @@ func TestOneAddressCannotOccupyEveryConnection(t *testing.T) {
 		last = openConnection(1)
 	}
 	excess, other := openConnection(1), openConnection(2)
-	setState(last, http.StateClosed)
+	table.handleStateChange(last, http.StateClosed)
 	if next := openConnection(1); last.isClosed || !excess.isClosed || other.isClosed || next.isClosed {
 		t.Errorf("expected only the excess connection to be closed, actual %+v, %+v, %+v, %+v",
 			last, excess, other, next)

@@ -212,7 +212,7 @@ func (c *client) sendRequest(ctx context.Context, request httpRequest) (*respons
 	default:
 		err = &statusError{
 			statusCode: r.StatusCode,
-			retryAfter: parseRetryAfter(r.Header.Get("Retry-After")),
+			retryAfter: transport.ParseRetryAfter(r.Header.Get("Retry-After")),
 			isPending:  r.Header.Get(index.PendingHeader) != "",
 		}
 	}
@@ -273,17 +273,6 @@ func (r *response) isSilent() bool { return r.readDuration > r.stallTimeout/2 }
 func (r *response) Close() error {
 	defer r.release()
 	return r.Body.Close()
-}
-
-// parseRetryAfter returns the delay that a Retry-After value requests, or zero if it is invalid.
-func parseRetryAfter(value string) time.Duration {
-	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
-		return time.Duration(seconds) * time.Second
-	}
-	if retryTime, err := http.ParseTime(value); err == nil {
-		return max(time.Until(retryTime), 0)
-	}
-	return 0
 }
 
 // parseContentRange returns the offset of the first byte, and the size of the whole file or -1 if that is unknown.

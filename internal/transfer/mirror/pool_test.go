@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/transfer/mirror/mirrortest"
 )
@@ -226,7 +227,7 @@ func FuzzParseHeaders(f *testing.F) {
 		if offset, size, err := parseContentRange(value); err == nil && (offset < 0 || size != -1 && offset >= size) {
 			t.Errorf("Content-Range %q: offset %d is outside size %d", value, offset, size)
 		}
-		if delay := parseRetryAfter(value); delay < 0 {
+		if delay := transport.ParseRetryAfter(value); delay < 0 {
 			t.Errorf("Retry-After %q: negative delay %v", value, delay)
 		}
 	})

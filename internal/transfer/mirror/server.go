@@ -12,12 +12,11 @@ import (
 
 	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/network/transport"
 )
 
 const (
 	minBackoff = 250 * time.Millisecond
-	// maxRetryAfter limits the delay that a server can request.
-	maxRetryAfter = 30 * time.Second
 	// penaltyDuration is how long a server ranks last after a failure, unless it succeeds.
 	penaltyDuration = 2 * time.Minute
 	// staleDuration is how long a mirror is assumed to lack a generation.
@@ -215,7 +214,7 @@ func (p *Pool) recordFailure(target *server, location index.Location, err error)
 	target.failureCount++
 	target.isBusy = isBusyStatus(err)
 	delay := backoff.Policy{Initial: minBackoff, Max: maxBackoff[target.source]}.ComputeDelay(target.failureCount)
-	target.retryTime = now.Add(max(delay, min(readRetryAfter(err), maxRetryAfter)))
+	target.retryTime = now.Add(max(delay, min(readRetryAfter(err), transport.MaxRetryAfter)))
 }
 
 // isAbsence reports whether err shows a working server that lacks the content.

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
@@ -104,6 +106,7 @@ type Client struct {
 	config Config
 	// changed signals a change of trackers or settings; demanded signals that a caller needs a connection now.
 	changed, demanded chan struct{}
+	pingLimiter       *rate.Limiter
 
 	mutex    sync.Mutex
 	trackers []index.Tracker
@@ -135,6 +138,7 @@ func New(config Config) *Client {
 	return &Client{
 		config: config, settings: settings{sharing: config.Sharing},
 		changed: make(chan struct{}, 1), demanded: make(chan struct{}, 1),
+		pingLimiter: rate.NewLimiter(rate.Every(pingInterval), pingBurst),
 	}
 }
 

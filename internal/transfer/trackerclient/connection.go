@@ -38,7 +38,9 @@ type connection struct {
 
 	// Client.mutex guards the fields below.
 	pingCount, pongCount uint64
-	mayBeBehind          bool
+	// requestedPingNumber exceeds pingCount while a ping waits for the rate limit.
+	requestedPingNumber uint64
+	mayBeBehind         bool
 	// backlog holds the sorted keys that remain to be announced.
 	backlog []index.BlobKey
 }

@@ -3,9 +3,17 @@ package trackerclient
 import (
 	"context"
 	"errors"
+	"time"
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/wire/trackerpb"
+)
+
+// After pingBurst pings, Synchronize sends one in each pingInterval, and its calls share that. More would
+// delay the announces, because a tracker limits the message rate of a connection.
+const (
+	pingInterval = 20 * time.Millisecond
+	pingBurst    = 16
 )
 
 var (
@@ -37,8 +45,7 @@ func (c *Client) Synchronize(ctx context.Context) error {
 		hasFailed := c.failureCount != failureCount && c.current == nil
 		if !isAnswered && c.current != nil && c.current != pinged {
 			pinged = c.current
-			pinged.stream.ExpectResponse()
-			pingNumber = pinged.sendPing(&trackerpb.ClientMessage{})
+			pingNumber = c.requestPingLocked(pinged)
 		}
 		c.mutex.Unlock()
 		switch {
@@ -57,12 +64,36 @@ func (c *Client) Synchronize(ctx context.Context) error {
 	}
 }
 
-// sendPing sends message with a ping, and returns the number of its pong. The caller holds Client.mutex.
-func (conn *connection) sendPing(message *trackerpb.ClientMessage) uint64 {
+// requestPingLocked returns the number of the next ping on conn, and sends that as soon as the rate limit permits.
+func (c *Client) requestPingLocked(conn *connection) uint64 {
+	pingNumber := conn.pingCount + 1
+	if conn.requestedPingNumber == pingNumber {
+		return pingNumber
+	}
+	conn.requestedPingNumber = pingNumber
+	sendIfUnsent := func() {
+		if conn.pingCount < pingNumber {
+			conn.stream.ExpectResponse()
+			conn.sendPing(&trackerpb.ClientMessage{})
+		}
+	}
+	if delay := c.pingLimiter.Reserve().Delay(); delay == 0 {
+		sendIfUnsent()
+	} else {
+		time.AfterFunc(delay, func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			sendIfUnsent()
+		})
+	}
+	return pingNumber
+}
+
+// sendPing sends message with a ping. The caller holds Client.mutex.
+func (conn *connection) sendPing(message *trackerpb.ClientMessage) {
 	message.Ping = true
 	conn.stream.Send(message, 0)
 	conn.pingCount++
-	return conn.pingCount
 }
 
 func (c *Client) handlePong(conn *connection, mayBeBehind bool) {

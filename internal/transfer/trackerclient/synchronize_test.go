@@ -37,6 +37,37 @@ func TestSynchronizeIgnoresThePongOfAnEarlierPing(t *testing.T) {
 	})
 }
 
+func TestConcurrentCallsOfSynchronizeShareTheirPings(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		local, remote := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, remote) }()
+		conn := &connection{stream: trackerwire.NewStream(local, maxQueueSize), pongs: make(chan struct{}, 1)}
+		defer conn.stream.Close()
+		client := New(Config{Logger: slog.New(slog.DiscardHandler)})
+		client.current = conn
+
+		const callCount = 1000
+		results := make(chan error, callCount)
+		for range callCount {
+			go func() { results <- client.Synchronize(t.Context()) }()
+		}
+		synctest.Wait()
+		for range pingBurst {
+			client.handlePong(conn, false)
+		}
+		// The other calls arrived after those pings were sent.
+		if synctest.Wait(); len(results) != pingBurst {
+			t.Errorf("answered calls after %d pongs: expected as many, actual %d", pingBurst, len(results))
+		}
+		time.Sleep(10 * pingInterval)
+		client.handlePong(conn, false)
+		if synctest.Wait(); len(results) != callCount || conn.pingCount != pingBurst+1 {
+			t.Errorf("expected %d answered calls and %d pings, actual %d and %d",
+				callCount, pingBurst+1, len(results), conn.pingCount)
+		}
+	})
+}
+
 // A download recovers from an outage at the next tracker connection, within the 10 s of docs/guides/networks.md.
 func TestDisconnectedClientDialsEveryFiveSecondsAndOnRequest(t *testing.T) {
 	const maxDialInterval = 5 * time.Second

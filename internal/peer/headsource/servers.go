@@ -1,0 +1,100 @@
+package headsource
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"pkgswarm/internal/format/index"
+)
+
+// listServers returns the URLs of the content servers and the mirrors. A replica cannot confirm its own state.
+func (s *Source) listServers() []string {
+	roster := s.config.States.Roster().OmitReplica(s.config.ReplicaKey)
+	return append(roster.ContentServerURLs(), roster.Mirrors...)
+}
+
+// queryServers adopts the states at serverURLs, and calls onConfirmation for each that has the newest head.
+// A large swarm first asks the origin and a sample, and the other servers only if the origin does not confirm.
+func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfirmation func()) {
+	query := &serverQuery{Source: s, roster: s.config.States.Roster(), onConfirmation: onConfirmation}
+	if s.config.EstimateSwarmSize() >= smallSwarmSize && len(serverURLs) > polledServerCount {
+		isOrigin := func(serverURL string) bool { return serverURL == query.roster.OriginURL }
+		serverURLs = slices.DeleteFunc(SampleItems(serverURLs, len(serverURLs)), isOrigin)
+		query.startRequests(ctx, append(serverURLs[:polledServerCount-1:polledServerCount-1], query.roster.OriginURL))
+		s.changes.WaitWithTimeout(ctx, sampleTimeout, query.isOriginDone.Load)
+		if serverURLs = serverURLs[polledServerCount-1:]; query.hasOriginConfirmed.Load() {
+			serverURLs = nil
+		}
+	}
+	query.startRequests(ctx, serverURLs)
+	query.requests.Wait()
+	s.hasServerContact.Store(query.hasServerAnswer.Load())
+}
+
+// serverQuery is the state of one call of queryServers.
+type serverQuery struct {
+	*Source
+	roster         index.Roster
+	onConfirmation func()
+	requests       sync.WaitGroup
+
+	hasServerAnswer, hasMirrorAnswer, hasOriginConfirmed, isOriginDone atomic.Bool
+}
+
+func (q *serverQuery) startRequests(ctx context.Context, serverURLs []string) {
+	contentServerURLs := q.roster.ContentServerURLs()
+	var mirrorURLs []string
+	for _, serverURL := range serverURLs {
+		switch {
+		case serverURL == q.roster.OriginURL:
+			q.requests.Go(func() { q.queryOrigin(ctx) })
+		case slices.Contains(contentServerURLs, serverURL):
+			// A replica may be behind, so it confirms a state only as a mirror does.
+			q.requests.Go(func() { q.fetchStates(ctx, []string{serverURL}, func() {}) })
+		default:
+			mirrorURLs = append(mirrorURLs, serverURL)
+		}
+	}
+	if len(mirrorURLs) > 0 {
+		q.requests.Go(func() { q.queryMirrors(ctx, mirrorURLs) })
+	}
+}
+
+func (q *serverQuery) queryOrigin(ctx context.Context) {
+	q.fetchStates(ctx, []string{q.roster.OriginURL}, func() {
+		q.hasAuthorityAnswer.Store(true)
+		q.hasOriginConfirmed.Store(true)
+	})
+	q.isOriginDone.Store(true)
+	q.changes.NotifyAll()
+}
+
+func (q *serverQuery) queryMirrors(ctx context.Context, mirrorURLs []string) {
+	if q.fetchStates(ctx, mirrorURLs, func() {}) {
+		q.hasMirrorAnswer.Store(true)
+	}
+	// A query that the origin's confirmation has canceled says nothing about a slow mirror.
+	if hasAnswer := q.hasMirrorAnswer.Load(); hasAnswer || !errors.Is(context.Cause(ctx), context.Canceled) {
+		q.areMirrorsUnreachable.Store(!hasAnswer)
+	}
+}
+
+// fetchStates calls onNewestHead before it records a confirmation. It reports whether a server has sent a valid state.
+func (q *serverQuery) fetchStates(ctx context.Context, serverURLs []string, onNewestHead func()) (hasAnswer bool) {
+	q.config.FetchStates(ctx, serverURLs, func(encodedState []byte) {
+		if q.Receive(encodedState) != nil {
+			return
+		}
+		hasAnswer = true
+		q.hasServerAnswer.Store(true)
+		if q.config.States.State().HasHeadOf(encodedState) {
+			onNewestHead()
+			q.recordAnswer()
+			q.onConfirmation()
+		}
+	})
+	return hasAnswer
+}
