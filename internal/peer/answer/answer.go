@@ -11,6 +11,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"pkgswarm/internal/transfer/mirror"
 
@@ -95,12 +96,13 @@ type Archive struct {
 	// awaitedReleases has one key, a *string with its path, for each request of a Release file that is in progress.
 	awaitedReleases sync.Map
 	// serverQueries merges the calls of queryServers.
-	serverQueries singleflight.Group
+	serverQueries  singleflight.Group
+	unknownPathLog rate.Sometimes
 }
 
 // NewArchive returns the archive of the peer that config describes.
 func NewArchive(config Config) *Archive {
-	a := &Archive{Config: config}
+	a := &Archive{Config: config, unknownPathLog: rate.Sometimes{First: 100, Interval: time.Second}}
 	// lru.New fails only for a size below 1.
 	a.mirrorChecks, _ = lru.New[string, mirrorCheckResult](maxSuiteCount)
 	a.refusalTimes, _ = lru.New[string, time.Time](maxSuiteCount)
@@ -134,8 +136,10 @@ func (a *Archive) Open(ctx context.Context, archivePath string) (gateway.File, e
 	}
 	resolved, err := a.Resolver.ResolveInAnySection(ctx, archivePath)
 	if errors.Is(err, gateway.ErrNotFound) && !debian.IsIndexPath(archivePath) && debian.IsImmutablePath(archivePath) {
-		a.Logger.Warn("a requested package is unknown; run 'apt update'",
-			"path", archivePath, "generation", resolved.ShownGeneration)
+		a.unknownPathLog.Do(func() {
+			a.Logger.Warn("a requested package is unknown; run 'apt update'",
+				"path", archivePath, "generation", resolved.ShownGeneration)
+		})
 	}
 	if err != nil {
 		return nil, err

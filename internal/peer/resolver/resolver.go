@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
@@ -22,6 +25,10 @@ const (
 	unknownPathTimeout        = 15 * time.Second
 	// unknownPathServerTimeout limits the query of the origin and the mirrors that replaces a tracker's answer.
 	unknownPathServerTimeout = 2 * time.Second
+	// Beyond unknownPathBurst, unknown paths are resolved at unknownPathRate per second, which takes about
+	// half a core. Known paths then do not wait behind them for a processor.
+	unknownPathRate  = 5000
+	unknownPathBurst = 100
 )
 
 // ErrNoGeneration reports an empty catalog.
@@ -45,7 +52,7 @@ type Switcher interface {
 	RequestAllSections()
 }
 
-// Resolver is safe for concurrent use. Its fields are immutable.
+// Resolver is safe for concurrent use. Its exported fields are immutable.
 type Resolver struct {
 	Catalog    *catalog.Catalog
 	States     *index.StateHolder
@@ -65,6 +72,9 @@ type Resolver struct {
 
 	// HasCaughtUp is set once the peer has served the newest generation since its start.
 	HasCaughtUp *atomic.Bool
+
+	unknownPathsOnce sync.Once
+	unknownPaths     *rate.Limiter
 }
 
 // CheckRollout returns an error if the rollout percentage sends this machine to the mirrors.
@@ -226,6 +236,8 @@ func (r *Resolver) resolveInSections(
 			return Resolution{}, err
 		}
 	case !r.IsOnHold():
+		r.unknownPathsOnce.Do(func() { r.unknownPaths = rate.NewLimiter(unknownPathRate, unknownPathBurst) })
+		_ = r.unknownPaths.Wait(ctx) // If ctx ends, the next step fails.
 		headErr = r.confirmHead(ctx, serverTimeout)
 		knownGeneration = r.waitForPendingGeneration(ctx)
 	}
