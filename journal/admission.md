@@ -1,0 +1,55 @@
+# Admission at the gateway and the origin
+
+## Problem
+
+A stress test of f16bded found four ways in which load locked clients out.
+
+| Load | Result |
+|---|---|
+| 1,000 clients of one gateway | 460 connections closed, at a limit of 512 |
+| 512 clients that never read | All others refused for 100 s; 813 MiB resident |
+| 5,000 unknown paths | Each sent its own ping. A tracker reads 200 messages a second from a connection, so a package's announce waited 9 s. |
+| 8,192 idle connections to the origin | A peer without mirrors could not fetch a new generation. |
+
+Without a tracker, every peer also polled three servers every 22 s, and each `apt update` asked all of them. For 200,000 peers
+and 13 servers that is 27,000 polls a second, and 65,000 requests a second in a storm (computed).
+
+## One rule for idle clients
+
+`transport.EvictingLimiter` serves three limits: the gateway's connections, and the origin's connections and transfers. A slot is
+*blocked* while it waits for its client, to send or to read. At a limit, the slot that has been blocked longest gives way.
+
+| Option | Why not |
+|---|---|
+| Only queue in the listen backlog | Idle connections live 2 minutes and stalled ones 100 s, so the lock-out stays. |
+| Connections reserved for first copies | The server learns what a connection is for only from its request, and behind a proxy all have one address. Eviction keeps every slot available instead. Sessions already had their own limit. |
+| A limit for each address at the gateway | Containers and proxies share one address. |
+| Let a transfer's connection be evicted like any other | Under a flood of short connections, a slow download would be the oldest blocked one. It counts as working, and only the transfer limit evicts it, after 5 s. |
+
+The gateway's limit rose to 4,096, because the client of a package must get in beside 2,000 others. To bound the memory, requests
+beyond a connection's first 16 need one of the 4,096 read-ahead slots, and only 16 responses have a 1 MiB buffer.
+
+## Unknown paths
+
+One outstanding ping would cost a concurrent caller up to two round trips, as it must not accept an answer to an earlier one.
+Pings are instead limited to 50 a second after a burst of 16, and each answers all calls that preceded it: at most 20 ms more.
+
+`pkgswarm-bench gateway-load`, two cores for the peer, on a host with a load of 30 to 50:
+
+| Version | Closed or failed, of 20,000 | Package: p50; max | Burst |
+|---|---|---|---|
+| Before | 14,890 | 0.04; 0.08 s, as most clients were closed | 5.6 s |
+| Shared pings, 4,096 connections | 0 | 0.43; 0.69 s | 0.48 s |
+| + unknown paths paced at 5,000 a second | 0 | 0.18; 0.35 s | 1.0 s |
+
+The second row's profile was flat, at about 150 µs for a request. The package waited in the runtime's queue behind 5,000 runnable
+goroutines, at each of its steps. With pacing it waits only behind their parsing and first lookup.
+
+## Retry times and polls
+
+A fixed `Retry-After: 1` brings N refused clients back at N a second. Each refusal now takes the next free place in a schedule of
+500 a second, up to the 30 s that peers observe. Refused sessions had no retry time, and were dialed again within a second.
+
+Without a tracker, the poll interval grows by one for each 2,000 peers, up to the factor of 20 that applies with a tracker. So an outage
+adds no polls from 38,000 peers on. A confirmation asks the origin and two other servers, and the rest only if the origin does not confirm.
+With the origin down too, every server is asked: any of them may have the newest withdrawal.
