@@ -60,7 +60,9 @@ func (g *gateway) serveFile(
 	}
 
 	g.resetHeader(writer.Header(), request)
-	response := &fileResponse{ctx: ctx, writer: writer, onProgress: extendDeadlines, largeBufferSlots: g.largeBufferSlots}
+	response := &fileResponse{
+		ctx: ctx, writer: writer, onProgress: extendDeadlines, largeBufferSlots: g.largeBufferSlots,
+	}
 	response.stopReports = g.startProgressReports(ctx, connection, request, extendDeadlines)
 	err := response.sendFile(request, opening)
 	response.stopReports()

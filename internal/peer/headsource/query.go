@@ -36,7 +36,7 @@ const (
 	polledServerCount = 3
 	// reliableTrackerPollFactor lengthens the poll interval while a tracker pushes heads.
 	reliableTrackerPollFactor = 20
-	// Without a tracker, each smallSwarmSize peers lengthen the poll interval by Config.PollInterval, up to that factor.
+	// Without a tracker, each smallSwarmSize peers add 1 to the factor of the poll interval, up to that value.
 	// In a larger swarm, a query asks every server only if the origin has not confirmed within sampleTimeout.
 	smallSwarmSize = 2000
 	sampleTimeout  = remainingAnswersTimeout / 2
