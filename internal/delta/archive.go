@@ -9,10 +9,12 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
 	"pkgswarm/internal/delta/arena"
+	"pkgswarm/internal/delta/plainform"
 	"pkgswarm/internal/delta/xz"
 	"pkgswarm/internal/format/debian"
 )
@@ -30,16 +32,37 @@ type archive struct {
 	plainSize   int64
 	// dataOffset is the offset of a package's data member in the plain stream. The control member precedes it.
 	dataOffset int64
+	// members is set instead of blocks for a package that only a library can decompress. Its deltas yield only the
+	// plain form. content is its plain stream, which loadMembers sets together with plainRanges.
+	members []debian.Member
+	content []byte
 }
 
-// CheckPackage returns an error wrapping [ErrUnsupported] if the headers of deb show that it can be neither the target
-// nor the base of a delta. It decompresses nothing.
-func CheckPackage(deb *io.SectionReader) error {
-	_, err := openPackage(deb)
-	return err
+// CheckPackage returns an error wrapping [ErrUnsupported], which gives the reason, if the headers of deb show that no
+// delta can yield it in form. It decompresses nothing.
+func CheckPackage(deb *io.SectionReader, form Form) error {
+	if form == FormPublished {
+		_, err := openBlocks(deb)
+		return err
+	}
+	_, _, err := plainform.FindMembers(deb)
+	return classifyError(err, ErrUnsupported)
 }
 
 func openPackage(deb *io.SectionReader) (*archive, error) {
+	a, err := openBlocks(deb)
+	if !errors.Is(err, ErrUnsupported) {
+		return a, err
+	}
+	control, data, plainErr := plainform.FindMembers(deb)
+	if plainErr != nil {
+		return nil, err
+	}
+	return &archive{reader: deb, members: []debian.Member{control, data}}, nil
+}
+
+// openBlocks opens a package whose data member consists of supported xz blocks.
+func openBlocks(deb *io.SectionReader) (*archive, error) {
 	a := &archive{reader: deb}
 	memberCount := 0
 	for member, err := range debian.IterateMembers(deb) {
@@ -54,6 +77,9 @@ func openPackage(deb *io.SectionReader) (*archive, error) {
 		}
 		if member.Name == "data.tar.xz" && len(a.blocks) > 0 {
 			return a, nil
+		}
+		if strings.HasPrefix(member.Name, "data.tar") {
+			return nil, fmt.Errorf("%w: member %s is not compressed with xz", ErrUnsupported, member.Name)
 		}
 		if memberCount++; memberCount == maxMemberCount {
 			break
@@ -150,4 +176,13 @@ func (a *archive) readModificationTime() int {
 	_, _ = a.reader.ReadAt(field[:], int64(len(debian.ArSignature))+16) // A wrong time only makes a delta larger.
 	seconds, _ := strconv.ParseUint(strings.TrimSpace(string(field[:])), 10, 31)
 	return int(seconds)
+}
+
+// countControlBlocks returns the number of blocks before the data member, or zero if the plain stream does not yield
+// the package's plain form.
+func (a *archive) countControlBlocks() int {
+	if CheckPackage(a.reader, FormPlain) != nil {
+		return 0
+	}
+	return max(slices.IndexFunc(a.plainRanges, func(block Range) bool { return block.Offset >= a.dataOffset }), 0)
 }

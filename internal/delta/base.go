@@ -13,6 +13,7 @@ import (
 const (
 	tarRecordSize = 512
 	moduleSuffix  = ".ko.xz"
+	gzipSuffix    = ".gz"
 	// maxOpenFileCount bounds the file descriptors of one part.
 	maxOpenFileCount = 64
 )
@@ -142,14 +143,18 @@ func findImageFile(offsets []int64, offset int64) int {
 // imageReader reads the base image of a manifest: a tar archive of its files, from which the patch copies. Because
 // the image has headers, one copy can span many unchanged files.
 type imageReader struct {
-	base      Base
-	manifest  *manifest
-	offsets   []int64
-	openFiles map[int]openedFile
+	base     Base
+	manifest *manifest
+	files    []baseFile
+	offsets  []int64
+	// gzipContents holds the last files, which are not in base.
+	gzipContents [][]byte
+	openFiles    map[int]openedFile
 }
 
-func newImageReader(base Base, m *manifest) *imageReader {
-	return &imageReader{base, m, listImageOffsets(m.files), map[int]openedFile{}}
+func newImageReader(base Base, m *manifest, gzipContents [][]byte) *imageReader {
+	files := m.listImageFiles()
+	return &imageReader{base, m, files, listImageOffsets(files), gzipContents, map[int]openedFile{}}
 }
 
 func (r *imageReader) closeFiles() {
@@ -163,10 +168,10 @@ func (r *imageReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	for count := 0; count < len(buffer); {
 		position := offset + int64(count)
 		index := findImageFile(r.offsets, position)
-		if index == len(r.manifest.files) {
+		if index == len(r.files) {
 			return count, io.EOF
 		}
-		file := r.manifest.files[index]
+		file := r.files[index]
 		piece := buffer[count:min(int64(len(buffer)), r.offsets[index+1]-offset)]
 		switch contentOffset := position - r.offsets[index] - tarRecordSize; {
 		case contentOffset < 0:
@@ -186,38 +191,20 @@ func (r *imageReader) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (r *imageReader) readContent(index int, buffer []byte, offset int64) error {
+	if gzipIndex := index - len(r.manifest.files); gzipIndex >= 0 {
+		copy(buffer, r.gzipContents[gzipIndex][offset:])
+		return nil
+	}
 	file, isOpen := r.openFiles[index]
 	if !isOpen {
 		if len(r.openFiles) == maxOpenFileCount {
 			r.closeFiles()
 		}
 		var err error
-		if file, err = r.base.openFile(r.manifest.files[index]); err != nil {
+		if file, err = r.base.openFile(r.files[index]); err != nil {
 			return err
 		}
 		r.openFiles[index] = file
 	}
 	return readFull(file, buffer, offset, ErrBaseMismatch)
-}
-
-// readModule fills plain with the uncompressed content of a kernel module of base.
-func readModule(ctx context.Context, plain []byte, base Base, file baseFile) error {
-	opened, err := base.openFile(file)
-	if err != nil {
-		return err
-	}
-	defer opened.close()
-	if opened.isDecompressed {
-		return readFull(opened, plain, 0, ErrBaseMismatch)
-	}
-	compressed, err := openModule(opened.SectionReader)
-	if err != nil {
-		return classifyError(err, ErrBaseMismatch)
-	}
-	if compressed.plainSize != int64(len(plain)) {
-		return fmt.Errorf("%w: expected %d uncompressed bytes, actual %d",
-			ErrBaseMismatch, len(plain), compressed.plainSize)
-	}
-	_, err = compressed.decodeBlocks(ctx, plain, 0, nil)
-	return classifyError(err, ErrBaseMismatch)
 }

@@ -11,8 +11,8 @@ const (
 	// Compression costs time for its output and for its input.
 	costPerCompressedByte   = 170 * time.Nanosecond
 	costPerUncompressedByte = 25 * time.Nanosecond
-	// typicalModuleRatio is the uncompressed size of a kernel module over its compressed size.
-	typicalModuleRatio = 5
+	// typicalCompressionRatio is the uncompressed size of a block or a kernel module over its compressed size.
+	typicalCompressionRatio = 5
 )
 
 // EstimateCost returns the processor time that the part needs to yield form. It uses only the exported fields of a
@@ -20,7 +20,7 @@ const (
 func (p *Part) EstimateCost(form Form) time.Duration {
 	cost := costPerPart + time.Duration(p.Patch.Size)*costPerPatchByte + time.Duration(p.PlainSize)*costPerBlockByte
 	if moduleSize := p.PlainSize - p.block.Size; p.block.Size > 0 && moduleSize > 0 {
-		return cost + estimateCompressionCost(moduleSize/typicalModuleRatio, moduleSize)
+		return cost + estimateCompressionCost(moduleSize/typicalCompressionRatio, moduleSize)
 	}
 	if form == FormPublished {
 		cost += estimateCompressionCost(p.Target.Size, p.PlainSize)

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -72,11 +73,14 @@ func (w sliceWriter) WriteAt(data []byte, offset int64) (int, error) {
 	return copy(w[offset:offset+int64(len(data))], data), nil
 }
 
-// listForms returns deb in each [Form].
+// listForms returns deb in each [Form] that a delta can yield.
 func listForms(t fataler, deb []byte) map[Form][]byte {
 	t.Helper()
 	var plain bytes.Buffer
 	requireNoError(t, plainform.Write(&plain, newSectionReader(deb)))
+	if CheckPackage(newSectionReader(deb), FormPublished) != nil {
+		return map[Form][]byte{FormPlain: plain.Bytes()}
+	}
 	return map[Form][]byte{FormPublished: deb, FormPlain: plain.Bytes()}
 }
 
@@ -157,19 +161,140 @@ func TestPackagesOfDpkgAreRebuiltOrRefused(t *testing.T) {
 		newDeb := buildWithDpkg(t, upgraded, "-Zxz", level)
 		requireExactRebuild(t, openDelta(t, generateDelta(t, oldDeb, newDeb)), openPackageBase(t, oldDeb), newDeb)
 	}
-	for name, deb := range map[string][]byte{
-		"gzip":         buildWithDpkg(t, upgraded, "-Zgzip"),
-		"uncompressed": buildWithDpkg(t, upgraded, "-Znone"),
-		"truncated":    oldDeb[:len(oldDeb)/2],
-		"empty":        nil,
-	} {
+	for name, deb := range map[string][]byte{"truncated": oldDeb[:len(oldDeb)/2], "empty": nil} {
 		generateErr := Generate(t.Context(), io.Discard, newSectionReader(oldDeb), newSectionReader(deb), 1)
-		for _, err := range []error{CheckPackage(newSectionReader(deb)), generateErr} {
+		for _, err := range []error{CheckPackage(newSectionReader(deb), FormPublished), generateErr} {
 			if !errors.Is(err, ErrUnsupported) {
 				t.Errorf("%s package: expected error %v, actual %v", name, ErrUnsupported, err)
 			}
 		}
 	}
+}
+
+func TestOtherCompressionsHaveDeltasForThePlainForm(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("dpkg-deb"); err != nil {
+		t.Skip(err)
+	}
+	first := deltatest.NewPackage("library", 1, 100_000)
+	second := first.Upgrade("2.0", 2)
+	_, installed := installPackage(t, first)
+	for _, flag := range []string{"-Zgzip", "-Zzstd", "-Znone"} {
+		oldDeb, newDeb := buildWithDpkg(t, first, flag), buildWithDpkg(t, second, flag)
+		d := openDelta(t, generateDelta(t, oldDeb, newDeb))
+		if d.Size > int64(len(newDeb))/4 || d.OutputSize(FormPublished) != 0 {
+			t.Errorf("%s: delta of %d bytes yields %d of %d published ones", flag, d.Size, d.TargetSize, len(newDeb))
+		}
+		if err := d.RebuildPart(t.Context(), 0, FormPublished, installed, io.Discard); !errors.Is(err, ErrUnsupported) {
+			t.Errorf("%s: published form: expected error %v, actual %v", flag, ErrUnsupported, err)
+		}
+		requireExactRebuild(t, d, installed, newDeb)
+		requireExactRebuild(t, d, openPackageBase(t, oldDeb), newDeb)
+
+		// The next version has xz again.
+		patched, err := NewPatchedBase(d, installed, t.TempDir())
+		requireNoError(t, err)
+		thirdDeb := second.Upgrade("3.0", 3).Build()
+		requireExactRebuild(t, openDelta(t, generateDelta(t, newDeb, thirdDeb)), patched, thirdDeb)
+		requireNoError(t, patched.Close())
+	}
+}
+
+const changelogPath = "usr/share/doc/library/changelog.gz"
+
+// newGzipPackages returns two versions with a changed and an unchanged gzip file each among the required files and the
+// documentation.
+func newGzipPackages(size int) (old, upgraded deltatest.Package) {
+	old = deltatest.NewPackage("library", 1, 2*size)
+	upgraded = old.Upgrade("2.0", 2)
+	for index, path := range []string{"usr/lib/code.gz", changelogPath, "usr/lib/table.gz", "usr/share/man/lib.gz"} {
+		content := deltatest.NewContent(uint64(50+index), size)
+		old.Files = append(old.Files, deltatest.File{Path: path, Content: content})
+		if index < 2 {
+			content = slices.Concat([]byte("A new entry precedes the older ones.\n"), content)
+		}
+		upgraded.Files = append(upgraded.Files, deltatest.File{Path: path, Content: content})
+	}
+	return old, upgraded
+}
+
+func TestGzipFilesArePatchedOpened(t *testing.T) {
+	t.Parallel()
+	old, upgraded := newGzipPackages(60_000)
+	newDeb := upgraded.Build()
+	encoded := generateDelta(t, old.Build(), newDeb)
+	d := openDelta(t, encoded[:openDelta(t, encoded).SupplementOffset])
+	if d.PatchSize > int64(len(newDeb))/10 {
+		t.Errorf("patches have %d bytes, expected at most a tenth of %d", d.PatchSize, len(newDeb))
+	}
+	_, installed := installPackage(t, old)
+	requireExactRebuild(t, d, installed, newDeb)
+	requireExactRebuild(t, d, openPackageBase(t, old.Build()), newDeb)
+}
+
+func TestSupplementReplacesMissingOrEditedDocumentation(t *testing.T) {
+	t.Parallel()
+	old, upgraded := newGzipPackages(10_000)
+	newDeb := upgraded.Build()
+	encoded := generateDelta(t, old.Build(), newDeb)
+	d := openDelta(t, encoded)
+	for name, damage := range map[string]func(path string) error{
+		"missing": os.Remove,
+		"edited": func(path string) error {
+			content, err := os.ReadFile(path)
+			content[len(content)/2]++
+			return errors.Join(err, os.WriteFile(path, content, 0o644))
+		},
+	} {
+		root, base := installPackage(t, old)
+		requireNoError(t, damage(filepath.Join(root, changelogPath)))
+		requireNoError(t, d.CheckPart(1, base))
+		requireExactRebuild(t, d, base, newDeb)
+		for _, partial := range [][]byte{encoded[:d.PatchSize], keepRanges(encoded, Range{Size: d.PatchSize})} {
+			err := openDelta(t, partial).RebuildPart(t.Context(), 1, FormPlain, base, io.Discard)
+			if !errors.Is(err, ErrBaseMismatch) {
+				t.Errorf("file %s, without the supplement: expected error %v, actual %v", name, ErrBaseMismatch, err)
+			}
+		}
+	}
+}
+
+func TestGroupsOfModulesAreRebuiltConcurrently(t *testing.T) {
+	t.Parallel()
+	old := deltatest.Package{Name: "kernel", Version: "1.0"}
+	for index := range uint64(4) {
+		content := append(deltatest.NewContent(index, 2000), make([]byte, groupPlainSize/2)...)
+		old.Files = append(old.Files, deltatest.File{Path: fmt.Sprintf("lib/%d.ko.xz", index), Content: content})
+	}
+	upgraded := old
+	upgraded.Version = "2.0"
+	oldDeb, newDeb := old.Build(), upgraded.Build()
+	d := openDelta(t, generateDelta(t, oldDeb, newDeb))
+	d.Threads = NewThreadBudget(2)
+	// Each group waits at its first module until the other has reached its own.
+	var started sync.WaitGroup
+	started.Add(2)
+	base := &observedBase{openPackageBase(t, oldDeb), func(path string) {
+		if path == "lib/0.ko.xz" || path == "lib/2.ko.xz" {
+			started.Done()
+			started.Wait()
+		}
+	}}
+	var output bytes.Buffer
+	requireNoError(t, d.RebuildPart(t.Context(), 1, FormPublished, base, &output))
+	if !bytes.Equal(output.Bytes(), d.Parts[1].Target.slice(newDeb)) {
+		t.Error("the rebuilt part differs from the package")
+	}
+}
+
+type observedBase struct {
+	Base
+	onOpen func(path string)
+}
+
+func (b *observedBase) openFile(file baseFile) (openedFile, error) {
+	b.onOpen(file.path)
+	return b.Base.openFile(file)
 }
 
 // keepRanges returns a copy of encoded that is zero outside ranges.
@@ -203,6 +328,7 @@ func TestPartReadsOnlyItsOwnRanges(t *testing.T) {
 func TestChainNeedsNoHintsOfIntermediateVersions(t *testing.T) {
 	t.Parallel()
 	first := newKernelPackage(10_000)
+	first.Files = append(first.Files, deltatest.File{Path: changelogPath, Content: deltatest.NewContent(8, 5000)})
 	second := first.Upgrade("2.0", 2)
 	// The first delta carries a new module compressed, and the second one uses it uncompressed.
 	newModule := deltatest.File{Path: "usr/lib/new.ko.xz", Content: deltatest.NewContent(9, 9000)}
@@ -296,7 +422,7 @@ func TestDocumentationPackageUsesItsDocumentation(t *testing.T) {
 
 func TestCanceledRebuildLeavesBaseUsable(t *testing.T) {
 	t.Parallel()
-	oldDeb, newDeb, encoded := readGoldenFiles(t)
+	oldDeb, newDeb, encoded := readGoldenFiles(t, FormatVersion)
 	d, base := openDelta(t, encoded), openPackageBase(t, oldDeb)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -322,7 +448,7 @@ func TestArbitraryPairsAreRebuiltExactly(t *testing.T) {
 		drawPackage := func() deltatest.Package {
 			p := deltatest.Package{Name: "any", Version: "1.0"}
 			p.BlockSize = rapid.IntRange(5000, 20_000).Draw(t, "blockSize")
-			for _, path := range []string{"usr/bin/any", "usr/lib/any.ko.xz", "usr/share/doc/any"} {
+			for _, path := range []string{"bin/any", "lib/any.ko.xz", "usr/share/doc/any", "usr/share/doc/any.gz"} {
 				if content := rapid.SliceOfN(rapid.SampledFrom(fragments), 0, 5).Draw(t, path); len(content) > 0 {
 					p.Files = append(p.Files, deltatest.File{Path: path, Content: slices.Concat(content...)})
 				}

@@ -1,8 +1,8 @@
 package delta
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -25,14 +25,15 @@ type generator struct {
 	source           *source
 	target           *archive
 	modificationTime int
+	threads          *ThreadBudget
 	// moduleFiles lists the new package's kernel modules, and plain contains them.
 	moduleFiles []baseFile
 	plain       []byte
 }
 
-// Generate writes the delta from oldDeb to newDeb to output, and generates up to workerCount parts at once. The delta
-// depends only on the two packages. Generate returns an error wrapping [ErrUnsupported] for packages that are not
-// compressed with xz or exceed a limit of the format.
+// Generate writes the delta from oldDeb to newDeb to output, with up to workerCount threads. The delta depends only on
+// the two packages. It yields each form that [CheckPackage] accepts. Generate returns an error wrapping
+// [ErrUnsupported] if there is none, or if a package exceeds a limit of the format.
 func Generate(ctx context.Context, output io.Writer, oldDeb, newDeb *io.SectionReader, workerCount int) error {
 	var memory arena.Arena
 	defer memory.Free()
@@ -40,26 +41,30 @@ func Generate(ctx context.Context, output io.Writer, oldDeb, newDeb *io.SectionR
 	if err != nil {
 		return classifyError(err, ErrUnsupported)
 	}
-	partCount := len(g.target.blocks)
-	parts, patches, hintSections := make([]Part, partCount), make([][]byte, partCount), make([][]byte, partCount)
-	err = forEachPart(ctx, partCount, workerCount, func(ctx context.Context, index int) (err error) {
-		encoder := partEncoder{generator: g}
-		defer encoder.memory.Free()
-		patches[index], hintSections[index], err = encoder.encodePart(ctx, index)
-		if err != nil {
+	g.threads = NewThreadBudget(workerCount)
+	partCount := len(g.target.plainRanges)
+	parts := make([]Part, partCount)
+	patches, hintSections := make([][]byte, partCount), make([][]byte, partCount)
+	supplements := make([][]byte, partCount)
+	err = forEachPart(ctx, partCount, workerCount, func(ctx context.Context, index int) error {
+		g.threads.addBusy(1)
+		defer g.threads.addBusy(-1)
+		e := partEncoder{generator: g}
+		defer e.memory.Free()
+		if err := e.encodePart(ctx, index); err != nil {
 			return fmt.Errorf("generate part %d: %w", index, classifyError(err, ErrUnsupported))
 		}
-		parts[index] = encoder.part
+		parts[index], patches[index], hintSections[index], supplements[index] = e.part, e.patch, e.hints, e.supplement
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	header, err := encodeHeader(parts)
+	header, err := encodeHeader(parts, g.target.countControlBlocks())
 	if err != nil {
 		return err
 	}
-	for _, section := range slices.Concat([][]byte{header}, patches, hintSections) {
+	for _, section := range slices.Concat([][]byte{header}, patches, hintSections, supplements) {
 		if _, err := output.Write(section); err != nil {
 			return fmt.Errorf("write delta: %w", err)
 		}
@@ -75,6 +80,15 @@ func newGenerator(ctx context.Context, memory *arena.Arena, oldDeb, newDeb *io.S
 	old, err := openPackage(oldDeb)
 	if err != nil {
 		return nil, fmt.Errorf("open old package: %w", err)
+	}
+	if target.members != nil {
+		if err := target.loadMembers(ctx, memory); err != nil {
+			return nil, fmt.Errorf("read new package: %w", err)
+		}
+		if target.plainSize > maxBaseSize || target.countControlBlocks() == 0 {
+			return nil, fmt.Errorf("%w: a package without xz blocks needs two members with up to %d uncompressed bytes",
+				ErrUnsupported, maxBaseSize)
+		}
 	}
 	g := &generator{target: target, modificationTime: target.readModificationTime()}
 	g.source, err = loadSource(ctx, memory, old, g.modificationTime)
@@ -96,65 +110,79 @@ func newGenerator(ctx context.Context, memory *arena.Arena, oldDeb, newDeb *io.S
 // partEncoder generates one part. It mirrors [Delta.rebuildPart].
 type partEncoder struct {
 	*generator
-	memory     arena.Arena
-	part       Part
-	manifest   manifest
-	patch      *patch.Coder
-	compressor compressor
+	memory   arena.Arena
+	part     Part
+	manifest manifest
+	// These fields are the part's sections.
+	patch, hints, supplement []byte
 }
 
-func (e *partEncoder) encodePart(ctx context.Context, index int) (patchSection, hintsSection []byte, err error) {
-	blocks := e.target.blocks
+func (e *partEncoder) encodePart(ctx context.Context, index int) error {
+	e.part = Part{version: FormatVersion, block: e.target.plainRanges[index]}
+	e.part.PlainSize = e.part.block.Size
+	block, err := e.readBlock(ctx, index)
+	if err != nil {
+		return err
+	}
+	groupStreams, err := e.encodeModules(ctx)
+	if err != nil {
+		return err
+	}
+	streams := make([][]byte, firstGroupStream)
+	if block.runs, err = e.encodeRemainder(block, streams); err != nil {
+		return err
+	}
+	if e.part.Target.Size > 0 {
+		if err := e.encodeHints(ctx, block); err != nil {
+			return err
+		}
+	}
+	manifestCoder := entropy.NewEncoder()
+	e.manifest.modificationTime = e.modificationTime
+	if err := e.manifest.code(manifestCoder, &e.part); err != nil {
+		return err
+	}
+	e.patch = appendChecksum(manifestCoder.Finish())
+	e.part.manifestSize = int64(len(e.patch))
+	e.patch = append(e.patch, appendChecksum(joinStreams(append(streams, groupStreams...)))...)
+	e.part.Patch.Size, e.part.Hints.Size = int64(len(e.patch)), int64(len(e.hints))
+	e.part.Supplement.Size = int64(len(e.supplement))
+	return nil
+}
+
+// readBlock returns the block at index, and sets the part's Target if it is an xz block.
+func (e *partEncoder) readBlock(ctx context.Context, index int) (plainTarget, error) {
+	if e.target.members != nil {
+		return tokenize(&e.memory, e.part.block.slice(e.target.content))
+	}
 	// A part starts where the previous block's chunks end, and the last part includes the rest of the package.
-	start, end := int64(0), e.target.reader.Size()
+	blocks, start, end := e.target.blocks, int64(0), e.target.reader.Size()
 	if index > 0 {
 		start = blocks[index-1].Offset + blocks[index-1].Size
 	}
 	if index < len(blocks)-1 {
 		end = blocks[index].Offset + blocks[index].Size
 	}
-	e.part = Part{Target: Range{start, end - start}, block: e.target.plainRanges[index]}
-	e.part.PlainSize = e.part.block.Size
-	block, err := e.target.readTarget(ctx, &e.memory, e.part.Target, index, index+1)
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := e.listModules(ctx); err != nil {
-		return nil, nil, err
-	}
-	e.patch = patch.NewEncoder(&e.memory, int(e.part.PlainSize))
-	e.compressor.Coder = entropy.NewEncoder()
-	block.runs, err = e.encodeRemainder(block)
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := e.encodeModules(ctx); err != nil {
-		return nil, nil, err
-	}
-	checked := &checkedWriter{output: io.Discard, remaining: e.part.Target.Size}
-	blockHints := hints.NewCoder(&e.memory, e.compressor.Coder, len(block.plain))
-	if err := e.compressor.compress(ctx, checked, blockHints, block); err != nil {
-		return nil, nil, err
+	e.part.Target = Range{start, end - start}
+	return e.target.readTarget(ctx, &e.memory, e.part.Target, index, index+1)
+}
+
+func (e *partEncoder) encodeHints(ctx context.Context, block plainTarget) error {
+	c, target := newCompressor(entropy.NewEncoder()), e.part.Target
+	checked := &checkedWriter{output: io.Discard, remaining: target.Size}
+	blockHints := hints.NewCoder(&e.memory, c.Coder, FormatVersion, len(block.plain))
+	if err := c.compress(ctx, checked, blockHints, block); err != nil {
+		return err
 	}
 	expected := crc32.New(checksumTable)
-	if _, err := io.Copy(expected, io.NewSectionReader(e.target.reader, start, end-start)); err != nil {
-		return nil, nil, err
+	if _, err := io.Copy(expected, io.NewSectionReader(e.target.reader, target.Offset, target.Size)); err != nil {
+		return err
 	}
-	if checked.checksum != e.compressor.codeChecksum(expected.Sum32()) {
-		return nil, nil, fmt.Errorf("%w: the block's tokens do not reproduce it", ErrUnsupported)
+	if checked.checksum != c.codeChecksum(expected.Sum32()) {
+		return fmt.Errorf("%w: the block's tokens do not reproduce it", ErrUnsupported)
 	}
-
-	manifestCoder := entropy.NewEncoder()
-	e.manifest.modificationTime = e.modificationTime
-	if err := e.manifest.code(manifestCoder, &e.part); err != nil {
-		return nil, nil, err
-	}
-	patchSection = appendChecksum(manifestCoder.Finish())
-	e.part.manifestSize = int64(len(patchSection))
-	patchSection = append(patchSection, appendChecksum(e.patch.Finish())...)
-	hintsSection = appendChecksum(e.compressor.Finish())
-	e.part.Patch.Size, e.part.Hints.Size = int64(len(patchSection)), int64(len(hintsSection))
-	return patchSection, hintsSection, nil
+	e.hints = appendChecksum(c.Finish())
+	return nil
 }
 
 // readTarget decodes the blocks from firstIndex up to endIndex, which are those within extent.
@@ -171,52 +199,38 @@ func (a *archive) readTarget(ctx context.Context, memory *arena.Arena, extent Ra
 	return target, err
 }
 
-func decodeModule(ctx context.Context, memory *arena.Arena, compressed []byte) (plainTarget, error) {
-	a, err := openModule(newSectionReader(compressed))
-	if err != nil {
-		return plainTarget{}, err
+// encodeRemainder sets the streams of the remainder and of its gzip files, and returns the runs of block. A block with
+// modules has none, because the patch has other tokens.
+func (e *partEncoder) encodeRemainder(block plainTarget, streams [][]byte) (runs []patch.Run, err error) {
+	var memory arena.Arena
+	defer memory.Free()
+	isControl := e.part.block.Offset < e.target.dataOffset
+	var candidates []gzipCandidate
+	if !isControl {
+		candidates = e.source.listGzipCandidates(block.plain, e.part.block.Offset-e.target.dataOffset)
 	}
-	return a.readTarget(ctx, memory, Range{Size: int64(len(compressed))}, 0, len(a.blocks))
-}
-
-// listModules adds to the manifest the block's modules of which both versions can be decoded. The others stay in the
-// remainder.
-func (e *partEncoder) listModules(ctx context.Context) error {
-	for _, file := range e.moduleFiles {
-		if file.intersect(e.part.block).Size == 0 {
-			continue
-		}
-		var memory arena.Arena
-		old := e.source.modules[path.Base(file.path)]
-		base, baseErr := decodeModule(ctx, &memory, old.compressed)
-		target, targetErr := decodeModule(ctx, &memory, file.slice(e.plain))
-		if errors.Join(baseErr, targetErr) == nil {
-			e.manifest.modules = append(e.manifest.modules, module{
-				Range:         file.Range,
-				plainSize:     len(target.plain),
-				checksum:      crc32.Checksum(target.plain, checksumTable),
-				fileIndex:     old.fileIndex,
-				basePlainSize: len(base.plain),
-			})
-			e.part.PlainSize += int64(len(target.plain))
-		}
-		memory.Free()
-	}
-	return ctx.Err()
-}
-
-// encodeRemainder returns the runs of block. A block with modules has none, because the patch has other tokens.
-func (e *partEncoder) encodeRemainder(block plainTarget) ([]patch.Run, error) {
 	if len(e.manifest.modules) == 0 {
-		block.runs = allocateRuns(&e.memory, len(block.plain))
+		runs = allocateRuns(&e.memory, len(block.plain))
 	} else {
 		ranges, size := e.manifest.listRemainder(e.part.block)
-		block = extractRanges(&e.memory, block, ranges, size)
+		block = extractRanges(&memory, block, ranges, size)
+		for index := range candidates {
+			_, size := e.manifest.listRemainder(Range{e.part.block.Offset, candidates[index].position})
+			candidates[index].position = int64(size)
+		}
 	}
 	e.manifest.remainderChecksum = crc32.Checksum(block.plain, checksumTable)
-	copies := e.source.findCopies(block, e.part.block.Offset < e.target.dataOffset)
-	image := e.source.selectFiles(&e.manifest, copies)
-	return e.patch.Encode(block.runs, image, block.plain, block.tokens, copies)
+	gzipImage, gzipAlignments := buildGzipImage(&memory, candidates, len(e.source.image), e.modificationTime)
+	copies := e.source.findCopies(block, isControl, gzipImage, gzipAlignments)
+	image, candidates := e.source.selectFiles(&e.manifest, copies, gzipImage, candidates)
+	maxSupplementSize := cmp.Or(e.part.Target.Size, e.part.block.Size/typicalCompressionRatio) * 3 / 4
+	if streams[gzipStream], e.supplement, err = e.manifest.encodeGzipFiles(candidates, maxSupplementSize); err != nil {
+		return nil, err
+	}
+	encoder := patch.NewEncoder(&memory)
+	runs, err = encoder.Encode(runs, image, block.plain, block.tokens, copies)
+	streams[remainderStream] = encoder.Finish()
+	return runs, err
 }
 
 // extractRanges concatenates the given ranges of block, which have size bytes in total. A match becomes literals
@@ -256,35 +270,4 @@ func extractRanges(memory *arena.Arena, block plainTarget, ranges []Range, size 
 		}
 	}
 	return result
-}
-
-func (e *partEncoder) encodeModules(ctx context.Context) error {
-	if len(e.manifest.modules) == 0 {
-		return nil
-	}
-	var memory, moduleMemory arena.Arena
-	defer memory.Free()
-	defer moduleMemory.Free()
-	maxSize, _ := e.manifest.findMaxModuleSizes()
-	moduleHints := hints.NewCoder(&memory, e.compressor.Coder, maxSize)
-	runBuffer := allocateRuns(&memory, maxSize)
-	for _, current := range e.manifest.modules {
-		old := e.source.modules[path.Base(e.manifest.files[current.fileIndex].path)]
-		base, baseErr := decodeModule(ctx, &moduleMemory, old.compressed)
-		target, err := decodeModule(ctx, &moduleMemory, current.slice(e.plain))
-		if err := errors.Join(baseErr, err); err != nil {
-			return err
-		}
-		alignments := patch.NewIndex(&moduleMemory, base.plain).FindAlignments(target.plain)
-		copies, _ := patch.SelectCopies(base.plain, target.plain, target.tokens, alignments)
-		target.runs, err = e.patch.Encode(runBuffer, newSectionReader(base.plain), target.plain, target.tokens, copies)
-		if err != nil {
-			return err
-		}
-		if err := e.compressor.compress(ctx, io.Discard, moduleHints, target); err != nil {
-			return err
-		}
-		moduleMemory.Free()
-	}
-	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"pkgswarm/internal/delta/arena"
+	"pkgswarm/internal/delta/entropy"
 	"pkgswarm/internal/delta/hints"
 	"pkgswarm/internal/delta/patch"
 	"pkgswarm/internal/delta/xz"
@@ -50,6 +51,10 @@ type compressor struct {
 	fieldCoder
 	// lastFraming holds the most recent framing before a block, and after the last block.
 	lastFraming [2][]byte
+}
+
+func newCompressor(coder *entropy.Coder) *compressor {
+	return &compressor{fieldCoder: fieldCoder{Coder: coder}}
 }
 
 // plainTarget is a target of the patch. Only the encoder has its tokens and layout.

@@ -2,6 +2,8 @@ package delta
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"pkgswarm/internal/delta/entropy"
 	"pkgswarm/internal/delta/xz"
@@ -10,11 +12,15 @@ import (
 // The limits of one manifest.
 const (
 	maxFileCount     = 1 << 16
+	maxGroupCount    = 256
 	maxPathLength    = 4096
 	maxTotalPathSize = 8 << 20
 	maxBaseSize      = 768 << 20
 	// maxModuleSize bounds both sizes of one kernel module.
 	maxModuleSize = 40 << 20
+	// maxGzipSize bounds both forms of one gzip file that is opened, and maxTotalGzipSize their sums in a part.
+	maxGzipSize      = 16 << 20
+	maxTotalGzipSize = 128 << 20
 )
 
 var (
@@ -40,15 +46,33 @@ type module struct {
 	// fileIndex identifies the older module among the manifest's files.
 	fileIndex     int
 	basePlainSize int
+	// startsGroup tells that the module has other streams than the one before.
+	startsGroup bool
 }
 
-// manifest lists the inputs and outputs of a part's patch. The patch's first target is the remainder, which is the
-// block without the bytes of modules. Each module follows as a target of its own.
+// gzipFile is a gzip file of the new package. The part produces it first, and then copies from it.
+type gzipFile struct {
+	base baseFile
+	size int64
+	// openedSize is zero if the file equals its base.
+	openedSize int
+}
+
+// manifest lists the inputs and outputs of a part's patch. The patch's main target is the remainder, which is the
+// block without the bytes of modules. Each module and each changed gzip file is a target of its own.
 type manifest struct {
 	modificationTime  int
 	remainderChecksum uint32
 	files             []baseFile
 	modules           []module
+	// requiredGzip and optionalGzip follow files in the base image. The supplement has the content of optionalGzip.
+	requiredGzip, optionalGzip gzipList
+}
+
+// gzipList holds gzip files and the checksum of their concatenation.
+type gzipList struct {
+	files    []gzipFile
+	checksum uint32
 }
 
 // The kinds of numbers in manifests and layouts. Each kind has its own statistics.
@@ -65,13 +89,15 @@ const (
 	numberDictionarySize
 	numberChunkHeader
 	numberChunkSize
+	numberOpenedSize
 )
 
 // fieldCoder codes the fields of manifests and layouts in either direction. After the first value outside its
 // limits, err is set and every number is zero.
 type fieldCoder struct {
 	*entropy.Coder
-	err error
+	err           error
+	totalPathSize int
 }
 
 func (c *fieldCoder) require(isValid bool, format string, arguments ...any) {
@@ -152,35 +178,70 @@ func (m *manifest) code(coder *entropy.Coder, part *Part) error {
 	m.remainderChecksum = c.codeChecksum(m.remainderChecksum)
 	m.codeFiles(c)
 	m.codeModules(c, part)
+	if part.version > 1 {
+		size := m.requiredGzip.code(c) + m.optionalGzip.code(c)
+		c.require(size <= part.block.Size, "gzip files of %d bytes", size)
+	}
 	return c.err
 }
 
 func (m *manifest) codeFiles(c *fieldCoder) {
 	m.files = resize(m.files, c.codeNumber(numberCount, len(m.files), maxFileCount))
 	var previous baseFile
-	totalPathSize := 0
 	for index := 0; index < len(m.files) && c.err == nil; index++ {
-		file := &m.files[index]
-		path := []byte(file.path)
-		prefixLength := xz.CountCommonPrefix(path, []byte(previous.path))
-		removedLength := c.codeNumber(numberPrefixLength, len(previous.path)-prefixLength, len(previous.path))
-		prefixLength = len(previous.path) - removedLength
-		path = resize(path, prefixLength+c.codeNumber(numberSuffixLength, len(path)-prefixLength, maxPathLength))
-		copy(path, previous.path[:prefixLength])
-		c.codeBytes(path, prefixLength, nil)
-		file.path = string(path)
-		totalPathSize += len(path)
-		c.require(isValidPath(file.path) && totalPathSize <= maxTotalPathSize, "path %q", file.path)
-		file.Range = c.codeRange(file.Range, previous.Range)
-		file.isExecutable = c.CodeFlag(0, file.isExecutable)
-		previous = *file
+		c.codeFile(&m.files[index], &previous)
 	}
+}
+
+// codeFile codes file, and then assigns it to previous.
+func (c *fieldCoder) codeFile(file, previous *baseFile) {
+	path := []byte(file.path)
+	prefixLength := xz.CountCommonPrefix(path, []byte(previous.path))
+	removedLength := c.codeNumber(numberPrefixLength, len(previous.path)-prefixLength, len(previous.path))
+	prefixLength = len(previous.path) - removedLength
+	path = resize(path, prefixLength+c.codeNumber(numberSuffixLength, len(path)-prefixLength, maxPathLength))
+	copy(path, previous.path[:prefixLength])
+	c.codeBytes(path, prefixLength, nil)
+	file.path = string(path)
+	c.totalPathSize += len(path)
+	c.require(isValidPath(file.path) && c.totalPathSize <= maxTotalPathSize, "path %q", file.path)
+	file.Range = c.codeRange(file.Range, previous.Range)
+	file.isExecutable = c.CodeFlag(0, file.isExecutable)
+	*previous = *file
+}
+
+// code codes the list, and returns the size of its files.
+func (l *gzipList) code(c *fieldCoder) (size int64) {
+	l.files = resize(l.files, c.codeNumber(numberCount, len(l.files), maxFileCount))
+	if len(l.files) > 0 {
+		l.checksum = c.codeChecksum(l.checksum)
+	}
+	var previous baseFile
+	var baseSize, openedSize int64
+	for index := 0; index < len(l.files) && c.err == nil; index++ {
+		file := &l.files[index]
+		c.codeFile(&file.base, &previous)
+		c.require(file.base.Size <= maxGzipSize && strings.HasSuffix(file.base.path, gzipSuffix),
+			"gzip file %q of %d bytes", file.base.path, file.base.Size)
+		if c.CodeFlag(1, file.openedSize > 0) {
+			file.size = int64(c.codeChange(numberSizeChange, int(file.size), int(file.base.Size), maxGzipSize))
+			file.openedSize = c.codeNumber(numberOpenedSize, file.openedSize, maxGzipSize)
+		}
+		if file.openedSize == 0 {
+			file.size = file.base.Size
+		}
+		size, baseSize, openedSize = size+file.size, baseSize+file.base.Size, openedSize+int64(file.openedSize)
+	}
+	c.require(max(baseSize, openedSize) <= maxTotalGzipSize,
+		"gzip files of %d opened bytes with bases of %d bytes", openedSize, baseSize)
+	return size
 }
 
 func (m *manifest) codeModules(c *fieldCoder, part *Part) {
 	m.modules = resize(m.modules, c.codeNumber(numberCount, len(m.modules), maxFileCount))
 	var previous module
 	var plainSize, basePlainSize int64
+	groupCount := 0
 	for index := 0; index < len(m.modules) && c.err == nil; index++ {
 		current := &m.modules[index]
 		current.Range = c.codeRange(current.Range, previous.Range)
@@ -190,6 +251,9 @@ func (m *manifest) codeModules(c *fieldCoder, part *Part) {
 		current.checksum = c.codeChecksum(current.checksum)
 		current.fileIndex = c.codeChange(numberFileIndex, current.fileIndex, previous.fileIndex, len(m.files)-1)
 		current.basePlainSize = c.codeChange(numberSizeChange, current.basePlainSize, current.plainSize, maxModuleSize)
+		current.startsGroup = index == 0 || part.version > 1 && c.CodeFlag(0, current.startsGroup)
+		groupCount += entropy.ToBit(current.startsGroup)
+		c.require(groupCount <= maxGroupCount, "more than %d groups of modules", maxGroupCount)
 		plainSize += int64(current.plainSize)
 		basePlainSize += int64(current.basePlainSize)
 		previous = *current
@@ -197,14 +261,6 @@ func (m *manifest) codeModules(c *fieldCoder, part *Part) {
 	c.require(part.block.Size+plainSize == part.PlainSize && basePlainSize <= maxModulePlainSize,
 		"modules of %d bytes with bases of %d bytes", plainSize, basePlainSize)
 }
-
-// intersect returns the bytes of r within outer, relative to the start of outer.
-func (r Range) intersect(outer Range) Range {
-	start := max(r.Offset, outer.Offset)
-	return Range{start - outer.Offset, max(min(r.End(), outer.End())-start, 0)}
-}
-
-func (r Range) slice(data []byte) []byte { return data[r.Offset:r.End()] }
 
 // listRemainder returns the ranges of block, relative to its start, that are outside the modules, and their size.
 func (m *manifest) listRemainder(block Range) (ranges []Range, size int) {
@@ -219,10 +275,28 @@ func (m *manifest) listRemainder(block Range) (ranges []Range, size int) {
 	return append(ranges, Range{offset, block.Size - offset}), size
 }
 
-// findMaxModuleSizes returns the largest uncompressed sizes among the modules and among their bases.
-func (m *manifest) findMaxModuleSizes() (plainSize, basePlainSize int) {
-	for _, current := range m.modules {
-		plainSize, basePlainSize = max(plainSize, current.plainSize), max(basePlainSize, current.basePlainSize)
+// listRequiredFiles returns the files without which the part fails.
+func (m *manifest) listRequiredFiles() []baseFile {
+	return append(m.requiredGzip.listBases(), m.files...)
+}
+
+func (l *gzipList) listBases() (bases []baseFile) {
+	for _, file := range l.files {
+		bases = append(bases, file.base)
 	}
-	return plainSize, basePlainSize
+	return bases
+}
+
+// listImageFiles returns the files of the base image.
+func (m *manifest) listImageFiles() []baseFile {
+	files := slices.Clip(m.files)
+	for _, file := range slices.Concat(m.requiredGzip.files, m.optionalGzip.files) {
+		files = append(files, file.describeInImage())
+	}
+	return files
+}
+
+func (f gzipFile) describeInImage() baseFile {
+	f.base.Size = f.size
+	return f.base
 }

@@ -61,12 +61,19 @@ func NewPackageBase(oldDeb *io.SectionReader, scratchDirectory string) (Base, er
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBaseMismatch, err)
 	}
+	if old.members != nil {
+		old.plainRanges = []Range{{Size: maxBaseSize}}
+	}
 	b, err := newScratchBase(old.plainRanges, scratchDirectory)
 	if err != nil {
 		return nil, err
 	}
 	b.checkBlock = func(int) error { return nil }
 	b.writeBlock = func(ctx context.Context, blockIndex int) error {
+		if old.members != nil {
+			_, _, err := old.decompressMembers(ctx, io.NewOffsetWriter(b.file, 0), maxBaseSize)
+			return classifyError(err, ErrBaseMismatch)
+		}
 		var memory arena.Arena
 		defer memory.Free()
 		plain := arena.Allocate[byte](&memory, old.blocks[blockIndex].PlainSize)
@@ -112,7 +119,7 @@ func (b *scratchBase) applyPatch(ctx context.Context, d *Delta, partIndex int, p
 	}
 	block := b.blocks[partIndex]
 	plain := arena.Allocate[byte](&memory, int(block.Size))
-	if _, err := patcher.decodeRemainder(nil, plain); err != nil {
+	if _, err := patcher.decodeRemainder(ctx, nil, plain); err != nil {
 		return err
 	}
 	ranges, _ := patcher.listRemainder(block)
@@ -121,7 +128,9 @@ func (b *scratchBase) applyPatch(ctx context.Context, d *Delta, partIndex int, p
 			return err
 		}
 	}
-	return patcher.decodeModules(ctx, b.storeModule)
+	return d.Threads.forEach(len(patcher.groups), func(groupIndex int) error {
+		return patcher.decodeGroup(ctx, patcher.groups[groupIndex], b.storeModule)
+	})
 }
 
 func (b *scratchBase) storeModule(current module, target plainTarget) error {

@@ -1,6 +1,7 @@
 package delta
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"path"
@@ -10,6 +11,7 @@ import (
 
 	"pkgswarm/internal/delta/arena"
 	"pkgswarm/internal/delta/patch"
+	"pkgswarm/internal/delta/xz"
 )
 
 const dpkgInfoDirectory = "var/lib/dpkg/info/"
@@ -38,6 +40,8 @@ type source struct {
 	index                     *patch.Index
 	// modules is keyed by file name, because the directory contains the kernel's version.
 	modules map[string]sourceModule
+	// gzipIndexes maps the path of each gzip file, and also that path without its numbers, to its index in files.
+	gzipIndexes map[string]int
 }
 
 type sourceModule struct {
@@ -62,13 +66,16 @@ func loadSource(ctx context.Context, memory *arena.Arena, old *archive, modifica
 		}
 	}
 	s := &source{files: slices.Concat(required, optional), modules: map[string]sourceModule{}}
-	s.offsets = listImageOffsets(s.files)
+	s.offsets, s.gzipIndexes = listImageOffsets(s.files), map[string]int{}
 	s.requiredSize = int(s.offsets[len(required)])
 	s.image = arena.Allocate[byte](memory, int(s.offsets[len(s.files)]))
 	moduleBuffer := arena.Allocate[byte](memory, len(plain))
 	for index, file := range s.files {
 		if file.Offset < old.dataOffset {
 			s.controlSize = int(s.offsets[index+1])
+		}
+		if strings.HasSuffix(file.path, gzipSuffix) && file.Size <= maxGzipSize && file.Offset >= old.dataOffset {
+			s.gzipIndexes[versionNumbers.ReplaceAllString(file.path, "\x00")], s.gzipIndexes[file.path] = index, index
 		}
 		header := file.formatTarHeader(modificationTime)
 		copy(s.image[s.offsets[index]:], header[:])
@@ -87,6 +94,10 @@ func loadSource(ctx context.Context, memory *arena.Arena, old *archive, modifica
 
 // decodePrefix returns the blocks that end within the first maxSize bytes of the plain stream.
 func (a *archive) decodePrefix(ctx context.Context, memory *arena.Arena, maxSize int64) ([]byte, error) {
+	if a.members != nil {
+		err := a.loadMembers(ctx, memory)
+		return a.content[:min(a.plainSize, maxSize)], err
+	}
 	var size int64
 	for _, block := range a.plainRanges {
 		if block.End() <= maxSize {
@@ -130,81 +141,105 @@ func listInstalledFiles(plain []byte, dataOffset int64) []baseFile {
 	})
 }
 
-// findCopies returns the copies from the image for target, a block of the control member or of the data member.
-// Each member copies only from its own older version.
-func (s *source) findCopies(target plainTarget, isControl bool) []patch.Copy {
+// findCopiesBetween returns the copies from base for target, and the estimated number of bytes that they save.
+func findCopiesBetween(base, target []byte, tokens []xz.Token) (copies []patch.Copy, savedSize int) {
+	var memory arena.Arena
+	defer memory.Free()
+	alignments := []patch.Copy{{Length: int32(len(base))}}
+	if !bytes.Equal(base, target) {
+		alignments = patch.NewIndex(&memory, base).FindAlignments(target)
+	}
+	return patch.SelectCopies([]patch.Region{{Data: base}}, target, tokens, alignments)
+}
+
+// findCopies returns the copies from the image and from gzipImage for target, a block of the control member or of the
+// data member. Each member copies only from its own older version.
+func (s *source) findCopies(
+	target plainTarget, isControl bool, gzipImage patch.Region, gzipAlignments []patch.Copy,
+) []patch.Copy {
 	alignments := s.index.FindAlignments(target.plain)
+	// optionalLength counts the bytes of the target that are aligned with optional files.
+	optionalLength, end := 0, len(target.plain)
+	for _, alignment := range slices.Backward(alignments) {
+		if int(alignment.Source+alignment.Length) > s.requiredSize {
+			optionalLength += end - int(alignment.Position)
+		}
+		end = int(alignment.Position)
+	}
+	alignments = append(alignments, gzipAlignments...)
+	slices.SortStableFunc(alignments, compareAlignments)
 	selectWithin := func(start, end int) ([]patch.Copy, int) {
-		var within []patch.Copy
-		for _, alignment := range alignments {
-			if int(alignment.Source+alignment.Length) > start && int(alignment.Source) < end {
-				alignment.Source -= int32(start)
-				within = append(within, alignment)
-			}
-		}
-		copies, savedSize := patch.SelectCopies(s.image[start:end], target.plain, target.tokens, within)
-		for index := range copies {
-			copies[index].Source += int32(start)
-		}
-		return copies, savedSize
+		regions := []patch.Region{{Offset: start, Data: s.image[start:end]}, gzipImage}
+		return patch.SelectCopies(regions, target.plain, target.tokens, alignments)
 	}
 	if isControl {
 		copies, _ := selectWithin(0, s.controlSize)
 		return copies
 	}
-	copies, savedSize := selectWithin(s.controlSize, len(s.image))
-	isOptional := func(next patch.Copy) bool { return int(next.Source+next.Length) > s.requiredSize }
-	if !slices.ContainsFunc(copies, isOptional) {
-		return copies
-	}
 	requiredCopies, requiredSavedSize := selectWithin(s.controlSize, s.requiredSize)
-	if savedSize-requiredSavedSize > max(requiredSavedSize/optionalGainDivisor, minOptionalGain) {
-		return copies
+	if minGain := max(requiredSavedSize/optionalGainDivisor, minOptionalGain); optionalLength > minGain {
+		if copies, savedSize := selectWithin(s.controlSize, len(s.image)); savedSize-requiredSavedSize > minGain {
+			return copies
+		}
 	}
 	return requiredCopies
 }
 
 // selectFiles sets the files of m to those that copies and m's modules use, and makes both refer to that selection.
-// It returns the base image of the selection.
-func (s *source) selectFiles(m *manifest, copies []patch.Copy) io.ReaderAt {
-	isUsed := make([]bool, len(s.files))
+// It returns the base image of the selection, and the candidates in it.
+func (s *source) selectFiles(m *manifest, copies []patch.Copy, gzipImage patch.Region, candidates []gzipCandidate) (
+	_ io.ReaderAt, usedCandidates []gzipCandidate,
+) {
+	files := slices.Clip(s.files)
+	for _, candidate := range candidates {
+		files = append(files, candidate.describeInImage())
+	}
+	offsets, isUsed := listImageOffsets(files), make([]bool, len(files))
 	for _, current := range copies {
-		index := findImageFile(s.offsets, int64(current.Source))
-		for ; s.offsets[index] < int64(current.Source+current.Length); index++ {
+		index := findImageFile(offsets, int64(current.Source))
+		for ; offsets[index] < int64(current.Source+current.Length); index++ {
 			isUsed[index] = true
 		}
 	}
 	for _, current := range m.modules {
 		isUsed[current.fileIndex] = true
 	}
-	selection := &selectedImage{image: s.image}
-	selectedIndexes := make([]int, len(s.files))
-	for index, file := range s.files {
-		if isUsed[index] {
-			selectedIndexes[index] = len(m.files)
+	selection := &selectedImage{}
+	var selectedFiles []baseFile
+	selectedIndexes := make([]int, len(files))
+	for index, file := range files {
+		if !isUsed[index] {
+			continue
+		}
+		selectedIndexes[index], selectedFiles = len(selectedFiles), append(selectedFiles, file)
+		if index < len(s.files) {
 			m.files = append(m.files, file)
-			selection.sourceOffsets = append(selection.sourceOffsets, s.offsets[index])
+			selection.contents = append(selection.contents, s.image[offsets[index]:])
+		} else {
+			usedCandidates = append(usedCandidates, candidates[index-len(s.files)])
+			selection.contents = append(selection.contents, gzipImage.Data[int(offsets[index])-gzipImage.Offset:])
 		}
 	}
-	selection.offsets = listImageOffsets(m.files)
+	selection.offsets = listImageOffsets(selectedFiles)
 	for copyIndex, current := range copies {
-		index := findImageFile(s.offsets, int64(current.Source))
-		copies[copyIndex].Source += int32(selection.offsets[selectedIndexes[index]] - s.offsets[index])
+		index := findImageFile(offsets, int64(current.Source))
+		copies[copyIndex].Source += int32(selection.offsets[selectedIndexes[index]] - offsets[index])
 	}
 	for moduleIndex, current := range m.modules {
 		m.modules[moduleIndex].fileIndex = selectedIndexes[current.fileIndex]
 	}
-	return selection
+	return selection, usedCandidates
 }
 
-// selectedImage reads the base image of some of a source's files from the image of all. A read must be that of a
-// copy, whose files are adjacent in both.
+// selectedImage reads the base image of some files from the image of all. A read must be that of a copy, whose files
+// are adjacent in both.
 type selectedImage struct {
-	image                  []byte
-	offsets, sourceOffsets []int64
+	offsets []int64
+	// contents holds the image of all from each selected file on.
+	contents [][]byte
 }
 
 func (s *selectedImage) ReadAt(buffer []byte, offset int64) (int, error) {
 	index := findImageFile(s.offsets, offset)
-	return copy(buffer, s.image[s.sourceOffsets[index]+offset-s.offsets[index]:]), nil
+	return copy(buffer, s.contents[index][offset-s.offsets[index]:]), nil
 }

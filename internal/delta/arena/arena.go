@@ -44,3 +44,8 @@ func (a *Arena) Free() {
 	}
 	a.mappings = nil
 }
+
+// Locate returns the address of an element for [Prefetch]. index need not be valid.
+func Locate[Element any](elements []Element, index uint32) uintptr {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(elements))) + uintptr(index)*unsafe.Sizeof(elements[0])
+}

@@ -6,6 +6,7 @@ import (
 	"archive/tar"
 	"bytes"
 	"cmp"
+	"compress/gzip"
 	"crypto/md5"
 	"encoding/binary"
 	"fmt"
@@ -26,7 +27,7 @@ const modificationTime = 1_700_000_000
 type File struct {
 	// Path is relative to the root directory.
 	Path string
-	// Content is uncompressed. If Path ends in ".xz", the package contains it compressed.
+	// Content is uncompressed. If Path ends in ".xz" or ".gz", the package contains it compressed.
 	Content []byte
 }
 
@@ -145,6 +146,8 @@ func (p Package) listStoredFiles() []File {
 	for index, file := range files {
 		if strings.HasSuffix(file.Path, ".xz") {
 			files[index].Content = compress(file.Content, 0)
+		} else if strings.HasSuffix(file.Path, ".gz") {
+			files[index].Content = compressWithGzip(file.Content)
 		}
 	}
 	return files
@@ -201,6 +204,15 @@ func compress(plain []byte, blockSize int) []byte {
 	writer, err := xz.WriterConfig{DictCap: 256 << 10, BlockSize: int64(blockSize)}.NewWriter(&buffer)
 	mustSucceed(err)
 	_, err = writer.Write(plain)
+	mustSucceed(err)
+	mustSucceed(writer.Close())
+	return buffer.Bytes()
+}
+
+func compressWithGzip(plain []byte) []byte {
+	var buffer bytes.Buffer
+	writer := gzip.NewWriter(&buffer)
+	_, err := writer.Write(plain)
 	mustSucceed(err)
 	mustSucceed(writer.Close())
 	return buffer.Bytes()

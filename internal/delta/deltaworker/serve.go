@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"pkgswarm/internal/delta"
+	"pkgswarm/internal/delta/plainform"
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 )
@@ -185,15 +186,34 @@ func (w *worker) verifyDelta(ctx context.Context) error {
 	if err := errors.Join(openErr, baseErr, createErr); err != nil {
 		return err
 	}
-	if err := generated.Rebuild(ctx, delta.FormPublished, base, rebuilt, w.ThreadCount); err != nil {
+	// A rebuild of the published form passes through the plain stream.
+	form, expectedHash := delta.FormPublished, *w.TargetHash
+	if generated.OutputSize(form) == 0 {
+		form = delta.FormPlain
+		if expectedHash, err = hashPlainForm(w.inputs[0], expectedHash); err != nil {
+			return err
+		}
+	}
+	if err := generated.Rebuild(ctx, form, base, rebuilt, w.ThreadCount); err != nil {
 		return err
 	}
+	return verifyHash(rebuilt, expectedHash)
+}
+
+// hashPlainForm returns the hash of the plain form of deb, which must have publishedHash.
+func hashPlainForm(deb *io.SectionReader, publishedHash index.Hash) (index.Hash, error) {
 	hasher := sha256.New()
-	if _, err := io.Copy(hasher, rebuilt); err != nil {
+	err := errors.Join(verifyHash(deb, publishedHash), plainform.Write(hasher, deb))
+	return index.Hash(hasher.Sum(nil)), err
+}
+
+func verifyHash(content io.Reader, expectedHash index.Hash) error {
+	hasher := sha256.New()
+	if _, err := io.Copy(hasher, content); err != nil {
 		return err
 	}
-	if actualHash := index.Hash(hasher.Sum(nil)); actualHash != *w.TargetHash {
-		return fmt.Errorf("%w: expected %s, actual %s", index.ErrHashMismatch, w.TargetHash, actualHash)
+	if actualHash := index.Hash(hasher.Sum(nil)); actualHash != expectedHash {
+		return fmt.Errorf("%w: expected %s, actual %s", index.ErrHashMismatch, expectedHash, actualHash)
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ var (
 const (
 	// bytePrice is the assumed price of each byte that a candidate leaves to later tokens.
 	bytePrice          = 4 * xz.PricePerBit
-	choiceLearningRate = 50
+	choiceLearningRate = 200
 	maxPricedOverlap   = 16
 	pairHashBits       = 10
 	classCount         = 32
@@ -31,6 +31,14 @@ type candidate struct {
 	xz.Token
 	// gain is the price of the match's bytes at bytePrice, minus the price of the match.
 	gain int
+}
+
+// selectChoiceRate returns the learning rate of choiceWeights. Format version 1 uses that of the last field.
+func (c *Coder) selectChoiceRate() int32 {
+	if c.version == 1 {
+		return c.coder.LearningRate()
+	}
+	return choiceLearningRate
 }
 
 // quantizeLength maps a match length to a context below 16.
@@ -185,7 +193,7 @@ func (c *Coder) codeIsLiteral(isLiteral bool, candidates []candidate) bool {
 	position, weights := c.position, &c.weights
 	if len(candidates) == 0 {
 		w := &weights.unmatched[c.finder.classify(position)][c.choices&7]
-		return c.coder.CodeWeighted(choiceLearningRate, entropy.ToBit(isLiteral), w, w, w, w, w, w) == 1
+		return c.coder.CodeWeighted(c.selectChoiceRate(), entropy.ToBit(isLiteral), w, w, w, w, w, w) == 1
 	}
 	best := candidates[0]
 	length, class := int(best.Length), best.classify()
@@ -194,7 +202,7 @@ func (c *Coder) codeIsLiteral(isLiteral bool, candidates []candidate) bool {
 	bestResumed := c.measureResumedRepeat(position+length+1, best.Distance)
 	nextLength, nextDistance := c.finder.probeMatch(position+1, length)
 	extraDistanceBits := entropy.CountBits(nextDistance) - entropy.CountBits(int(best.Distance))
-	return c.coder.CodeWeighted(choiceLearningRate, entropy.ToBit(isLiteral),
+	return c.coder.CodeWeighted(c.selectChoiceRate(), entropy.ToBit(isLiteral),
 		&weights.literalByPrice[min(length, 7)][price],
 		&weights.literalByRepeats[min(bestResumed, 3)][resumed][class],
 		&weights.literalByNext[toIndex(nextLength-length, 5)][toIndex(extraDistanceBits>>1, 6)][class],
@@ -230,7 +238,7 @@ func (c *Coder) codeCandidate(actual xz.Token, candidates []candidate) (token xz
 			rivalResumed = c.measureResumedRepeat(rivalEnd+1, rival.Distance)
 			rivalClass = c.finder.classify(rivalEnd)<<1 | entropy.ToBit(rival.Kind == xz.KindMatch)
 		}
-		isChosen := c.coder.CodeWeighted(choiceLearningRate,
+		isChosen := c.coder.CodeWeighted(c.selectChoiceRate(),
 			entropy.ToBit(actual.Kind == current.Kind && actual.Distance == current.Distance),
 			&weights.candidateByMargin[rank][extraLength][margin],
 			&weights.candidateByRepeats[extraLength][class&1][resumed][rivalResumed],
@@ -242,7 +250,7 @@ func (c *Coder) codeCandidate(actual xz.Token, candidates []candidate) (token xz
 			continue
 		}
 		c.choices = c.choices<<3 | (choiceCandidate + min(index, 1)<<1 + class&1)
-		if length > xz.MinMatchLength && c.coder.CodeWeighted(choiceLearningRate,
+		if length > xz.MinMatchLength && c.coder.CodeWeighted(c.selectChoiceRate(),
 			entropy.ToBit(actual.Length != current.Length),
 			&weights.truncationByLength[length],
 			&weights.truncationByEnding[ending][class],

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/bits"
-	"unsafe"
 
 	"pkgswarm/internal/delta/arena"
 	"pkgswarm/internal/delta/entropy"
@@ -100,10 +99,6 @@ func (f *finder) loadKeys(start int) *[batchSize + longKeySize]byte {
 	return &padded
 }
 
-func locateElement[Element any](elements []Element, index uint32) uintptr {
-	return uintptr(unsafe.Pointer(unsafe.SliceData(elements))) + uintptr(index)*unsafe.Sizeof(elements[0])
-}
-
 // hashBatch computes the hashes of the batch at start, and prefetches their heads.
 func (f *finder) hashBatch(start int) {
 	keys, crcTable := f.loadKeys(start), crc32.IEEETable
@@ -115,11 +110,11 @@ func (f *finder) hashBatch(start int) {
 		longHash := uint32((key^key>>32)*0x9e3779b185ebca87>>36) & longMask
 		nearHash := uint16(crcTable[byte(key)]) ^ uint16(key>>8)
 		f.hashes[shortTable][index], f.hashes[longTable][index], f.nearHashes[index] = shortHash, longHash, nearHash
-		f.addresses[index] = locateElement(longHeads, longHash>>tagBits)
-		f.addresses[batchSize+index] = locateElement(shortHeads, shortHash>>tagBits)
-		f.addresses[2*batchSize+index] = locateElement(f.heads3[:], uint32(nearHash))
+		f.addresses[index] = arena.Locate(longHeads, longHash>>tagBits)
+		f.addresses[batchSize+index] = arena.Locate(shortHeads, shortHash>>tagBits)
+		f.addresses[2*batchSize+index] = arena.Locate(f.heads3[:], uint32(nearHash))
 	}
-	prefetchMemory(f.addresses[:])
+	arena.Prefetch(f.addresses[:])
 }
 
 // insertBatch links the next positions to their predecessors, and prefetches the bytes that a search compares there.
@@ -143,9 +138,9 @@ func (f *finder) insertBatch() {
 			if link&tagMask != 0 {
 				link = entry // No search reads the source of a collision.
 			}
-			f.addresses[index] = locateElement(plain, link>>tagBits)
+			f.addresses[index] = arena.Locate(plain, link>>tagBits)
 		}
-		prefetchMemory(f.addresses[:batchSize])
+		arena.Prefetch(f.addresses[:batchSize])
 	}
 	f.hashBatch(f.insertedCount)
 }

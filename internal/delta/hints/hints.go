@@ -31,6 +31,7 @@ var (
 
 // Coder encodes or decodes the hints of a sequence of blocks, which share its adaptive model.
 type Coder struct {
+	version int
 	coder   *entropy.Coder
 	finder  finder
 	encoder xz.Encoder
@@ -55,10 +56,10 @@ type Coder struct {
 	weights    choiceWeights
 }
 
-// NewCoder returns a coder for blocks of up to maxBlockSize bytes, which encodes if coder does. It is valid until
-// memory is freed.
-func NewCoder(memory *arena.Arena, coder *entropy.Coder, maxBlockSize int) *Coder {
-	c := &Coder{coder: coder}
+// NewCoder returns a coder for blocks of up to maxBlockSize bytes, which encodes if coder does. version is that of
+// the delta format. The coder is valid until memory is freed.
+func NewCoder(memory *arena.Arena, coder *entropy.Coder, version, maxBlockSize int) *Coder {
+	c := &Coder{version: version, coder: coder}
 	c.finder.allocate(memory, maxBlockSize)
 	return c
 }

@@ -5,255 +5,250 @@ import (
 	"math/bits"
 	"slices"
 
-	"pkgswarm/internal/delta/arena"
 	"pkgswarm/internal/delta/entropy"
 	"pkgswarm/internal/delta/xz"
 )
 
-var (
-	skipField       = entropy.Field{ID: 12, LearningRate: 50}
-	isEditedField   = entropy.Field{ID: 13, LearningRate: 220}
-	predictionField = entropy.Field{ID: 14, LearningRate: 200}
-	residualField   = entropy.Field{ID: 15, LearningRate: 100}
-	editedByteField = entropy.Field{ID: 16, LearningRate: 250}
+const (
+	skipLearningRate       = 2500
+	changeLearningRate     = 8000
+	residualLearningRate   = 4000
+	editedByteLearningRate = 7000
+	isEditedLearningRate   = 450
 )
 
 const (
 	wordSize = 4
-	// The sizes of the regions of the base whose displacement the model remembers, as powers of two.
-	fineRegionBits   = 4
-	mappedRegionBits = 7
-	coarseRegionBits = 13
-
+	// scanWindowSize is the distance from the last edit up to which the coder looks for candidates.
+	scanWindowSize = 128
 	// A pattern remains a candidate while at least one in scoreStep of its occurrences is edited.
-	scoreStep = 8
+	scoreStep = 5
 	// maxResidualBits separates a moved address from bytes that were replaced.
 	maxResidualBits = 26
+	weightIndexBits = 13
+	rowIndexBits    = 9
 )
 
-// displacement tells how far the addresses of one region have moved.
-type displacement struct {
-	key    uint32
-	amount int32
+// The symbols of an edit. One below predictionCount is the index of the predicted change.
+const (
+	predictionCount = 7
+	// changeResidual plus an index is a change near that prediction.
+	changeResidual = predictionCount
+	changeByte     = changeResidual + predictionCount
+)
+
+type editRows struct {
+	// scores is nonzero for the byte patterns at which edits have recently occurred. Only at those candidate positions
+	// does the patch code whether there is an edit. Any other edit is unexpected, and is located by a skip.
+	scores [1 << 16]uint8
+
+	isEditedByScore                                         [64][8]entropy.Weight
+	isEditedByPattern, isEditedByIntervals, isEditedByValue [1 << weightIndexBits]entropy.Weight
+
+	skipRows, jumpRows struct {
+		bias                     entropy.NumberRows
+		byLast, byOlder, byThird [33]entropy.NumberRows
+	}
+
+	changeByPredictions                                 [1 << 12]entropy.Row
+	changeByPattern, changeBySymbols, changeByIntervals [1 << rowIndexBits]entropy.Row
+
+	residualBySymbol, residualByLast [entropy.SymbolCount]entropy.NumberRows
+	residualByPattern                [64]entropy.NumberRows
+	residualByMagnitude              [33]entropy.NumberRows
+
+	byteByPattern, byteByChange, byteByOld, byteByValue [256]entropy.ByteRows
 }
 
 // editModel predicts where copies differ from the base, and by how much. Most edits in machine code add to a 32-bit
 // word the distance by which the address in it has moved. The model learns this without parsing any file format.
 type editModel struct {
-	// scores is nonzero for the byte patterns at which edits have recently occurred. Only at those candidate positions
-	// does the patch code whether there is an edit. Any other edit is unexpected, and is located by a skip.
-	scores *[1 << 16]uint8
-	// skip counts copied bytes: in the encoder those since the last unexpected edit, negated, and in the decoder those
+	// skip counts scanned bytes: in the encoder those since the last unexpected edit, negated, and in the decoder those
 	// before the next one.
 	skip int
-	// skipBits holds the bit lengths of the last skips, five bits each.
-	skipBits int
-
-	// displacements is a direct-mapped cache. salt separates the keys of different targets.
-	displacements []displacement
-	salt          uint32
+	// skipBits and jumpBits hold the bit lengths of the last skips and jumps, five bits each.
+	skipBits, jumpBits int
 
 	recentChanges [2]int32
-	// lastPosition is that of the last edit. intervals holds the last distances between edits, a byte each, outcomes
-	// the ways in which they were coded, four bits each, and flags the results at the last candidates.
-	lastPosition               int
-	intervals, outcomes, flags int
-}
-
-func newEditModel(memory *arena.Arena, totalTargetSize int) editModel {
-	count := min(totalTargetSize/16+1, 1<<19)
-	return editModel{scores: new([1 << 16]uint8), displacements: arena.Allocate[displacement](memory, count)}
-}
-
-// The key spaces of displacements. The first three are regions of the base to which a relative address points: fine
-// and coarse ones learned from edits, and mapped ones known from the copies. The last two are keyed by the word itself,
-// and by the word without its lowest byte.
-const (
-	fineSpace = iota
-	mappedSpace
-	coarseSpace
-	valueSpace
-	absoluteSpace
-)
-
-// slot is a lookup in the cache of displacements.
-type slot struct {
-	entry *displacement
-	key   uint32
-}
-
-func (m *editModel) findSlot(space, region uint32) slot {
-	key := (region + space*0x2545f491 + m.salt) * 0x9e3779b1
-	return slot{&m.displacements[uint64(key)*uint64(len(m.displacements))>>32], key}
-}
-
-func (s slot) isHit() bool        { return s.entry.key == s.key }
-func (s slot) store(amount int32) { *s.entry = displacement{s.key, amount} }
-
-// startTarget records where the copies move each region of the base.
-func (m *editModel) startTarget(copies []Copy) {
-	m.salt += 0x3c6ef35f
-	m.lastPosition = 0
-	for _, next := range copies {
-		const half = 1 << (mappedRegionBits - 1)
-		start := uint32(next.Source) + half
-		for region := start >> mappedRegionBits; region < (start+uint32(next.Length))>>mappedRegionBits; region++ {
-			m.findSlot(mappedSpace, region).store(next.Position - next.Source)
-		}
-	}
+	// lastPosition is that of the last edit. intervals holds the last distances between edits, a byte each, and symbols
+	// the ways in which they were coded, four bits each.
+	lastPosition       int
+	intervals, symbols int
 }
 
 func (c *Coder) codeSkip() {
 	model := &c.edits
-	c.skips.SelectContexts(skipField, 0, 0, model.skipBits&31, model.skipBits&0x3de, model.skipBits>>5&31,
-		model.skipBits&0x739c)
-	model.skip = c.skips.CodeNumber(-model.skip)
-	model.skipBits = model.skipBits<<5 | entropy.CountBits(model.skip)
+	rows, last := &c.skipRows, model.skipBits
+	model.skip = int(c.skips.CodeUnsigned(skipLearningRate, uint32(-model.skip),
+		&rows.bias, &rows.byLast[last&31], &rows.byOlder[last>>5&31], &rows.byThird[last>>10&31]) & (1<<31 - 1))
+	model.skipBits = last<<5 | entropy.CountBits(model.skip)
 	if !c.skips.IsDecoder() {
 		model.skip = 0
 	}
 }
 
-// hashPattern hashes the two bytes before position, which may be an opcode, and the magnitude of the word there.
-func hashPattern(data []byte, position int) uint16 {
-	window := binary.LittleEndian.Uint64(data[position-2 : position+6])
+// hashPattern hashes the first two bytes of window, which may be an opcode, and the magnitude of the word after them.
+func hashPattern(window uint64) uint16 {
 	word := int32(window >> 16)
-	return uint16(window) + uint16(bits.Len32(uint32(word^word>>31))+3)>>2*0x9e37
+	return uint16(window) + uint16(bits.Len32(uint32(word^word>>31)|1)+3)>>2*0x9e37
 }
 
-// codeEdits turns the bytes that were copied to the output into the target's.
+func hashContext(context, indexBits int) uint32 {
+	return uint32(context) * 0x9e3779b1 >> (32 - indexBits)
+}
+
+// codeEdits turns the bytes that were copied to the output into the target's. It scans for candidates only within
+// scanWindowSize bytes of an edit. A jump passes the windows without one.
 func (c *Coder) codeEdits(current Copy) {
 	model := &c.edits
-	output, scores := c.output, model.scores
-	position, end := int(current.Position), current.end()
+	position, end := int(current.Position), current.End()
+	// Only the encoder knows nextEdit.
 	nextEdit := -1
 	for position < end {
-		if c.main.IsDecoder() {
-			nextEdit = position + min(model.skip, end-position)
-		} else if nextEdit < position {
-			nextEdit = position + xz.CountCommonPrefix(output[position:end], c.target[position:])
+		scanEnd := min(position+scanWindowSize, end)
+		limit := position + min(max(model.skip, 0), scanEnd-position)
+		if !c.main.IsDecoder() {
+			if nextEdit < position {
+				nextEdit = position + xz.CountCommonPrefix(c.output[position:end], c.target[position:])
+			}
+			limit = min(nextEdit, scanEnd)
 		}
-		start := position
-		for position < nextEdit && scores[hashPattern(output, position)] == 0 {
-			position++
+		found, isExpected := c.codeCandidates(current, position, min(limit+1, scanEnd), nextEdit)
+		if !isExpected {
+			found = limit
 		}
-		model.skip -= position - start
-		if position < end {
-			position += c.codeCandidate(current, position)
+		model.skip -= found - position + entropy.ToBit(isExpected)
+		if found == scanEnd {
+			position = c.codeJump(found, nextEdit, end)
+			continue
 		}
+		if !isExpected {
+			c.codeSkip()
+		}
+		position = found + c.codeEdit(current, found, isExpected)
 	}
 }
 
-// codeCandidate codes the edit at position, if there is one, and returns the number of bytes that are then final.
-func (c *Coder) codeCandidate(current Copy, position int) int {
-	model := &c.edits
-	pattern := hashPattern(c.output, position)
-	score := &model.scores[pattern]
-	word := binary.LittleEndian.Uint32(c.output[position:])
-	shift := current.Source - current.Position
-	// address is where in the base the word points, if it is relative to its own end.
-	address := uint32(position+wordSize) + uint32(shift) + word
-	coarse := model.findSlot(coarseSpace, address>>coarseRegionBits)
-	absolute := model.findSlot(absoluteSpace, word>>8)
-	value := model.findSlot(valueSpace, word)
-	interval := min(position-model.lastPosition, 255)
-	isInternal := address-uint32(current.Source) < uint32(current.Length)
-	hits := entropy.ToBit(coarse.isHit()) | entropy.ToBit(coarse.entry.amount == -shift)<<1 |
-		entropy.ToBit(absolute.isHit())<<2 | entropy.ToBit(value.isHit())<<3 | entropy.ToBit(isInternal)<<4
-	if *score == 0 {
-		c.codeSkip()
-		hits |= 1 << 5
-	} else {
-		model.skip--
-		c.main.SelectContexts(isEditedField, int(pattern)<<5|hits, model.flags&0xff<<5|hits,
-			model.intervals&0xffff<<8|interval, int(pattern)<<8|int(word&0xff),
-			(entropy.CountBits(int(*score))<<5|entropy.CountBits(position-model.lastPosition))<<5|hits,
-			int(pattern)<<8|int(c.output[position-3]))
-		isEdited := c.main.CodeBit(0, entropy.ToBit(c.peekByte(position) != int(word&0xff)))
-		model.flags = model.flags<<1 | isEdited
-		if isEdited == 0 {
-			*score--
-			return 1
+// codeCandidates codes for each candidate from position up to end whether it is edited, and returns the first that is.
+func (c *Coder) codeCandidates(current Copy, position, end, nextEdit int) (editPosition int, isFound bool) {
+	model, rows, shift := &c.edits, &c.editRows, current.Source-current.Position
+	for windows := c.output[position-2 : end+5]; len(windows) >= 8; windows = windows[1:] {
+		window := binary.LittleEndian.Uint64(windows)
+		pattern := int(hashPattern(window))
+		score := rows.scores[pattern]
+		if score == 0 {
+			continue
 		}
+		position = end + 7 - len(windows)
+		address := locateAddress(position, shift, uint32(window>>16))
+		coarse := c.displacements.findCoarse(address)
+		hits := entropy.ToBit(coarse.isHit()) | entropy.ToBit(coarse.entry.amount == -shift)<<1 |
+			entropy.ToBit(address-uint32(current.Source) < uint32(current.Length))<<2
+		isEdited := c.main.CodeWithFourWeights(isEditedLearningRate, entropy.ToBit(position == nextEdit),
+			&rows.isEditedByScore[min(score, 48+score>>4)&63][hits&7],
+			&rows.isEditedByPattern[hashContext(pattern<<3|hits, weightIndexBits)],
+			&rows.isEditedByIntervals[hashContext(model.intervals<<16+position-model.lastPosition, weightIndexBits)],
+			&rows.isEditedByValue[hashContext(pattern<<8|int(byte(window>>16)), weightIndexBits)])
+		if isEdited == 1 {
+			return position, true
+		}
+		rows.scores[pattern] = score - 1
 	}
-	*score = uint8(min(int(*score)+scoreStep, 255))
-	model.intervals = model.intervals<<8 | interval
+	return end, false
+}
+
+// codeJump returns the start of the window that contains nextEdit, or end if the copy has no further edit.
+func (c *Coder) codeJump(position, nextEdit, end int) int {
+	if position == end {
+		return end
+	}
+	model, rows := &c.edits, &c.jumpRows
+	jump := uint32((1 + (nextEdit-position)/scanWindowSize) * entropy.ToBit(nextEdit < end))
+	jump = c.main.CodeUnsigned(skipLearningRate, jump, &rows.bias, &rows.byLast[model.jumpBits&31],
+		&rows.byOlder[model.jumpBits>>5&31], &rows.byThird[entropy.CountBits((end-position)/scanWindowSize)])
+	model.jumpBits = model.jumpBits<<5 | entropy.CountBits(int(jump))&31
+	if jump == 0 {
+		return end
+	}
+	return int(min(int64(position)+int64(jump-1)*scanWindowSize, int64(end)))
+}
+
+// codeEdit codes the edit at position as one of the predicted changes of the word there, as the difference from one, or
+// as a new byte. It returns the number of bytes that are then final.
+func (c *Coder) codeEdit(current Copy, position int, isExpected bool) (length int) {
+	model, shift := &c.edits, current.Source-current.Position
+	window := binary.LittleEndian.Uint64(c.output[position-2 : position+6])
+	pattern, word := int(hashPattern(window)), uint32(window>>16)
+	c.scores[pattern] = uint8(min(int(c.scores[pattern])+scoreStep, 255))
+	model.intervals = model.intervals<<8 | min(position-model.lastPosition, 255)
 	model.lastPosition = position
 
-	fine := model.findSlot(fineSpace, address>>fineRegionBits)
-	mapped := model.findSlot(mappedSpace, (address+1<<(mappedRegionBits-1))>>mappedRegionBits)
-	predictions := [...]int32{
-		fine.predictChange(shift), value.predictChange(0), mapped.predictChange(shift), coarse.predictChange(shift),
-		absolute.predictChange(0), model.recentChanges[0], model.recentChanges[1],
+	address, caches := locateAddress(position, shift, word), &c.displacements
+	fine, coarse := caches.findFine(address), caches.findCoarse(address)
+	value, absolute := caches.findValue(word), caches.findAbsolute(word)
+	predictions := [predictionCount]int32{
+		fine.predictChange(shift), value.predictChange(0), caches.findMapped(address).predictChange(shift),
+		coarse.predictChange(shift), absolute.predictChange(0), model.recentChanges[0], model.recentChanges[1],
 	}
-	length := c.codeChange(position, current.end(), predictions[:], int(pattern), hits)
-	change := int32(binary.LittleEndian.Uint32(c.output[position:]) - word)
+	var change int32
+	symbol := changeByte
+	if position+wordSize <= current.End() {
+		if !c.main.IsDecoder() {
+			change = int32(binary.LittleEndian.Uint32(c.target[position:]) - word)
+			symbol = selectChange(word, change, &predictions)
+		}
+		symbol = c.main.CodeSymbol(changeLearningRate, symbol,
+			&c.changeByPredictions[describePredictions(&predictions)&0xfff],
+			&c.changeByPattern[hashContext(pattern, rowIndexBits)],
+			&c.changeBySymbols[model.symbols&0xff<<1|entropy.ToBit(isExpected)&1],
+			&c.changeByIntervals[hashContext(model.intervals&0xffff, rowIndexBits)])
+	}
+	switch length = wordSize; {
+	case symbol < changeResidual:
+		change = predictions[symbol]
+	case symbol < changeByte:
+		prediction := predictions[symbol-changeResidual]
+		change = prediction + c.main.CodeDifference(residualLearningRate, change-prediction,
+			&c.residualBySymbol[symbol], &c.residualByPattern[hashContext(pattern, 6)],
+			&c.residualByLast[model.symbols&15], &c.residualByMagnitude[entropy.CountMagnitudeBits(prediction)])
+	default:
+		change, length = c.codeEditedByte(position, pattern, predictions[1]), 1
+	}
+	binary.LittleEndian.PutUint32(c.output[position:], word+uint32(change))
 	fine.store(change - shift)
 	coarse.store(change - shift)
 	value.store(change)
 	absolute.store(change)
-	if change != model.recentChanges[0] {
-		model.recentChanges = [2]int32{change, model.recentChanges[0]}
-	}
+	older := model.recentChanges[entropy.ToBit(change == model.recentChanges[0])&1]
+	model.recentChanges, model.symbols = [2]int32{change, older}, model.symbols<<4|symbol
 	return length
 }
 
-// predictChange returns the slot's amount plus shift, or zero for a miss.
-func (s slot) predictChange(shift int32) int32 {
-	return (s.entry.amount + shift) & -int32(entropy.ToBit(s.isHit()))
+// describePredictions returns 12 bits that tell which predictions exist and which agree.
+func describePredictions(p *[predictionCount]int32) int {
+	bit := entropy.ToBit
+	return bit(p[0] != 0) | bit(p[1] != 0)<<1 | bit(p[2] != 0)<<2 | bit(p[3] != 0)<<3 | bit(p[4] != 0)<<4 |
+		bit(p[0] == p[2])<<5 | bit(p[0] == p[3])<<6 | bit(p[2] == p[3])<<7 | bit(p[1] == p[4])<<8 |
+		bit(p[1] == p[5])<<9 | bit(p[4] == p[5])<<10 | bit(p[3] == p[5])<<11
 }
 
-// codeChange codes an edit as one of the predicted changes of the word at position, as the difference from one, or as
-// a new byte. It returns the number of bytes that are then final.
-func (c *Coder) codeChange(position, end int, predictions []int32, pattern, hits int) int {
-	model := &c.edits
-	word := binary.LittleEndian.Uint32(c.output[position:])
-	var change int32
-	if !c.main.IsDecoder() {
-		change = int32(binary.LittleEndian.Uint32(c.target[position:]) - word)
+// selectChange returns the encoder's symbol for a change of word.
+func selectChange(word uint32, change int32, predictions *[predictionCount]int32) int {
+	if index := slices.Index(predictions[:], change); index >= 0 {
+		return index
 	}
-	outcomes := model.outcomes
-	model.outcomes <<= 4
-	if position+wordSize <= end {
-		// Bit i of present tells that prediction i exists, and of distinct that no earlier one has its value.
-		present, distinct := 0, 0
-		for index, prediction := range predictions {
-			if prediction != 0 {
-				present |= 1 << index
-				distinct |= entropy.ToBit(!slices.Contains(predictions[:index], prediction)) << index
-			}
-		}
-		c.main.SelectContexts(predictionField, present<<7|distinct, pattern<<6|hits, outcomes&0xfff,
-			distinct<<4|outcomes&15, model.intervals&0xffff<<4|outcomes&15, pattern<<7|distinct)
-		for ; distinct != 0; distinct &= distinct - 1 {
-			index := bits.TrailingZeros(uint(distinct))
-			if c.main.CodeFlag(uint8(index), change == predictions[index]) {
-				binary.LittleEndian.PutUint32(c.output[position:], word+uint32(predictions[index]))
-				model.outcomes |= index + 2
-				return wordSize
-			}
-		}
-		reference := findNearest(predictions, change)
-		residual := change - predictions[reference]
-		isWord := (word^(word+uint32(change))) > 0xff && countMagnitudeBits(residual) <= maxResidualBits
-		if c.main.CodeFlag(7, isWord) {
-			reference = min(c.main.CodeTree(8, reference, 3), len(predictions)-1)
-			c.main.SelectContexts(residualField, 0, reference, pattern, outcomes&0xff, hits,
-				countMagnitudeBits(predictions[reference]))
-			high := c.main.CodeSigned(residual >> 4)
-			residual = high<<4 | int32(c.main.CodeTree(entropy.EndNumberNode, int(residual), 4))
-			binary.LittleEndian.PutUint32(c.output[position:], word+uint32(predictions[reference]+residual))
-			model.outcomes |= 1
-			return wordSize
-		}
+	index := findNearest(predictions[:], change)
+	if word^(word+uint32(change)) > 0xff && entropy.CountMagnitudeBits(change-predictions[index]) <= maxResidualBits {
+		return changeResidual + index
 	}
-	difference, prefix := c.peekByte(position)-int(word&0xff), 1
-	for shift := 0; shift <= 4; shift += 4 {
-		c.main.SelectContexts(editedByteField, pattern<<5|prefix, int(word&0xff)<<5|prefix,
-			int(model.recentChanges[0]&0xff)<<5|prefix, (int(c.output[position-1])<<8|int(word&0xff))<<5|prefix,
-			int(predictions[3]&0xff)<<5|prefix, int(predictions[1]&0xff)<<5|prefix)
-		prefix = prefix<<4 | c.main.CodeTree(0, difference>>shift, 4)
-	}
-	c.output[position] += bits.RotateLeft8(uint8(prefix), 4)
-	return 1
+	return changeByte
+}
+
+// codeEditedByte returns the change of the byte at position. The lower half comes first, because it shows an alignment.
+func (c *Coder) codeEditedByte(position, pattern int, predictedChange int32) int32 {
+	oldByte := c.output[position]
+	swapped := c.main.CodeByte(editedByteLearningRate, int(bits.RotateLeft8(byte(c.peekByte(position))-oldByte, 4)),
+		&c.byteByPattern[hashContext(pattern, 8)], &c.byteByChange[byte(c.edits.recentChanges[0])],
+		&c.byteByOld[oldByte], &c.byteByValue[byte(predictedChange)])
+	return int32(oldByte+bits.RotateLeft8(byte(swapped), 4)) - int32(oldByte)
 }

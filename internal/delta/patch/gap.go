@@ -1,6 +1,7 @@
 package patch
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -8,48 +9,73 @@ import (
 	"pkgswarm/internal/delta/xz"
 )
 
-var (
-	tokenKindField   = entropy.Field{ID: 6, LearningRate: 100}
-	literalField     = entropy.Field{ID: 7, LearningRate: 180}
-	matchLengthField = entropy.Field{ID: 8, LearningRate: 100}
-	distanceField    = entropy.Field{ID: 9, LearningRate: 60}
-	alignmentField   = entropy.Field{ID: 10, LearningRate: 60}
+const tokenLearningRate = 4000
+
+// The symbols that start a token.
+const (
+	tokenLiteral = iota
+	// tokenStored stands for storedSize incompressible literals.
+	tokenStored
+	// tokenRepeat and the next three values select a recent distance. A length follows.
+	tokenRepeat
+	// From tokenMatch on, the symbol gives the length of a match, except for tokenLongMatch. A distance follows.
+	tokenMatch     = tokenRepeat + 4
+	tokenLongMatch = entropy.SymbolCount - 1
+
+	minLongMatchLength = xz.MinMatchLength + tokenLongMatch - tokenMatch
+	storedSize         = 128
+	minStoredCost      = storedSize * 8 * xz.CostPerBit * 99 / 100
 )
 
+// The kinds of tokens, as contexts. kindBoundary stands for a copy or for stored bytes.
 const (
-	// kindRaw stands for rawSize incompressible literals. It takes the value of a kind that gaps do not use.
-	kindRaw    = xz.KindShortRepeat
-	rawSize    = 128
-	minRawCost = rawSize * 8 * xz.CostPerBit * 99 / 100
+	kindLiteral = iota
+	kindBoundary
+	kindRepeat
+	kindMatch
+	kindCount
 )
+
+var kindsBySymbol = [entropy.SymbolCount]uint8{
+	kindLiteral, kindBoundary, kindRepeat, kindRepeat, kindRepeat, kindRepeat, kindMatch, kindMatch,
+	kindMatch, kindMatch, kindMatch, kindMatch, kindMatch, kindMatch, kindMatch, kindMatch,
+}
+
+type tokenRows struct {
+	tokenBySymbols   [kindCount][256]entropy.Row
+	tokenByRemaining [kindCount][17][8]entropy.Row
+	tokenByPrevious  [kindCount][2][256]entropy.Row
+	tokenByMatch     [kindCount][256]entropy.Row
+}
 
 // gapModel is the state that the gaps of one target share.
 type gapModel struct {
 	history xz.History
-	// kinds holds the kinds of the last tokens, three bits each.
-	kinds                    int
-	lengthBits, distanceBits int
+	// These fields describe the last tokens, in 4, 2, 5 and 4 bits each.
+	symbols, kinds, lengths, slots int
 }
 
-// peekToken returns the encoder's next token, with the kind that it has in the gaps' own history.
-func (c *Coder) peekToken(remaining int) xz.Token {
-	token := c.tokens[0]
-	if token.Length > 1 {
-		token.Kind = xz.KindMatch
+func (m *gapModel) startTarget() { *m = gapModel{history: xz.NewHistory()} }
+
+// peekToken returns the encoder's next token and its symbol.
+func (c *Coder) peekToken(remaining int) (token xz.Token, symbol int) {
+	if token = c.tokens[0]; token.Length > 1 {
 		if index := slices.Index(c.gaps.history.Distances[:], token.Distance); index >= 0 {
-			token.Kind = xz.KindRepeat + xz.Kind(index)
+			return token, tokenRepeat + index
 		}
-		return token
+		return token, min(tokenMatch+int(token.Length)-xz.MinMatchLength, tokenLongMatch)
 	}
 	count, cost := 0, 0
-	for count < min(rawSize, remaining) && c.tokens[count].Length == 1 {
-		cost += int(c.tokens[count].Cost)
-		count++
+	for ; count < min(storedSize, remaining) && c.tokens[count].Length == 1; count++ {
+		// Most runs of literals show early that they are compressible.
+		if cost += int(c.tokens[count].Cost); cost < (count-1)*7*xz.CostPerBit {
+			break
+		}
 	}
-	if count == rawSize && cost >= minRawCost {
-		return xz.Token{Kind: kindRaw}
+	if count == storedSize && cost >= minStoredCost {
+		return token, tokenStored
 	}
-	return xz.Token{Kind: xz.KindLiteral}
+	return token, tokenLiteral
 }
 
 // peekByte returns the target's byte at position to the encoder, and zero to the decoder.
@@ -60,98 +86,58 @@ func (c *Coder) peekByte(position int) int {
 	return 0
 }
 
+// loadPrevious returns the eight bytes before position, the most recent one lowest.
+func (c *Coder) loadPrevious(position int) (previous uint64) {
+	if position >= 8 {
+		return binary.BigEndian.Uint64(c.output[position-8 : position])
+	}
+	for _, value := range c.output[:position] {
+		previous = previous<<8 | uint64(value)
+	}
+	return previous
+}
+
 func (c *Coder) codeGap(position, end int) error {
 	model := &c.gaps
-	model.kinds = model.kinds<<3 | 7
+	model.symbols, model.kinds = model.symbols<<4|tokenStored, model.kinds<<2|kindBoundary
 	for position < end {
 		var token xz.Token
+		var symbol, matchByte int
 		if !c.main.IsDecoder() {
-			token = c.peekToken(end - position)
+			token, symbol = c.peekToken(end - position)
 		}
-		// previous holds the last three bytes, the most recent one lowest.
-		previous, matchByte := 0, 0
-		for _, value := range c.output[max(position-3, 0):position] {
-			previous = previous<<8 | int(value)
-		}
+		previous, kinds := c.loadPrevious(position), model.kinds
 		if position > 0 {
 			matchByte = int(c.output[position-int(model.history.Distances[0])])
 		}
-		kind := c.codeKind(token.Kind, position, end, previous, matchByte)
+		symbol = c.main.CodeSymbol(tokenLearningRate, symbol,
+			&c.tokenBySymbols[kinds>>4&3][model.symbols&0xff],
+			&c.tokenByRemaining[kinds&3][min(end-position, 16)][position&7],
+			&c.tokenByPrevious[kinds&3][min(kinds>>2&3, 1)][byte(previous)],
+			&c.tokenByMatch[kinds&3][matchByte])
 		length, distance := 1, uint32(DistanceLiterals)
-		switch kind {
-		case xz.KindLiteral:
+		switch symbol {
+		case tokenLiteral:
 			c.codeLiteral(position, previous, matchByte)
-		case kindRaw:
-			length = min(rawSize, end-position)
+		case tokenStored:
+			length = min(storedSize, end-position)
 			for offset := position; offset < position+length; offset++ {
 				c.output[offset] = byte(c.main.CodeUniform(c.peekByte(offset), 8))
 			}
 		default:
-			token.Kind = kind
-			length, distance = c.codeMatch(token, position, end, previous)
-			maxLength := min(end-position, xz.MaxMatchLength)
-			if length < xz.MinMatchLength || length > maxLength || distance-1 >= uint32(position) {
+			length, distance = c.codeMatch(token, symbol, position, end, byte(previous))
+			if length > min(end-position, xz.MaxMatchLength) || length < xz.MinMatchLength ||
+				distance-1 >= uint32(position) {
 				return fmt.Errorf("%w: match of length %d and distance %d at %d",
 					ErrInvalid, length, distance, position)
 			}
 			for source, target := position-int(distance), position; target < position+length; {
 				target += copy(c.output[target:position+length], c.output[source:target])
 			}
-			model.history.Update(kind, distance)
 		}
-		model.kinds = model.kinds<<3 | int(kind)
+		model.symbols, model.kinds = model.symbols<<4|symbol, kinds<<2|int(kindsBySymbol[symbol&15])
 		c.appendRun(length, distance)
 		position += length
 	}
 	return nil
-}
-
-func (c *Coder) codeKind(kind xz.Kind, position, end, previous, matchByte int) xz.Kind {
-	kinds := c.gaps.kinds
-	c.main.SelectContexts(tokenKindField, kinds&0o7777, position&7<<6|kinds&0o77, min(end-position, 16)<<3|kinds&7,
-		previous&0xff<<3|kinds&7, previous&0xffff, matchByte<<6|kinds&0o77)
-	switch {
-	case c.main.CodeFlag(0, kind == xz.KindLiteral):
-		return xz.KindLiteral
-	case c.main.CodeFlag(1, kind == xz.KindMatch):
-		return xz.KindMatch
-	case end-position >= rawSize && c.main.CodeFlag(2, kind == kindRaw):
-		return kindRaw
-	default:
-		return xz.KindRepeat + xz.Kind(c.main.CodeTree(2, int(kind-xz.KindRepeat), 2))
-	}
-}
-
-// codeLiteral selects contexts for each half of the byte, so that each context's weights share a cache line.
-func (c *Coder) codeLiteral(position, previous, matchByte int) {
-	value, prefix := c.peekByte(position), 1
-	matchContext := matchByte<<1 | min(c.gaps.kinds&7, 1)
-	for shift := 4; shift >= 0; shift -= 4 {
-		c.main.SelectContexts(literalField, prefix, previous&0xff<<5|prefix, previous&0xffff<<5|prefix,
-			previous&0xff00<<5|prefix, matchContext<<5|prefix, (position&3<<6|c.gaps.kinds&0o77)<<5|prefix)
-		prefix = prefix<<4 | c.main.CodeTree(0, value>>shift, 4)
-	}
-	c.output[position] = byte(prefix)
-}
-
-func (c *Coder) codeMatch(token xz.Token, position, end, previous int) (length int, distance uint32) {
-	model := &c.gaps
-	kind, remaining := int(token.Kind), min(end-position, xz.MaxMatchLength+1)
-	c.main.SelectContexts(matchLengthField, model.kinds&0o77<<3|kind, remaining, position&7<<3|kind,
-		previous&0xff<<3|kind, model.lengthBits<<3|kind, previous&0xffff)
-	length = remaining
-	if remaining > xz.MaxMatchLength || !c.main.CodeFlag(0, int(token.Length) == remaining) {
-		length = xz.MinMatchLength + c.main.CodeSmallNumber(int(token.Length)-xz.MinMatchLength)
-	}
-	model.lengthBits = model.lengthBits&15<<4 | entropy.CountBits(length)&15
-	if token.Kind != xz.KindMatch {
-		return length, model.history.Distances[token.Kind-xz.KindRepeat]
-	}
-	c.main.SelectContexts(distanceField, 0, min(length, 32), model.distanceBits, min(length, 5)<<8|previous&0xff,
-		min(length, 5)<<6|model.kinds&0o77, min(length, 5)<<5|model.distanceBits)
-	high := c.main.CodeNumber(int(token.Distance >> 4))
-	model.distanceBits = entropy.CountBits(high)
-	c.main.SelectContexts(alignmentField, min(high, 64), model.distanceBits, position&15, previous&0xff,
-		int(model.history.Distances[0]&15), min(length, 32))
-	return length, uint32(high<<4 | c.main.CodeTree(0, int(token.Distance), 4))
 }

@@ -2,6 +2,7 @@ package patch
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 
 	"pkgswarm/internal/delta/arena"
@@ -12,89 +13,139 @@ import (
 const (
 	shortKeySize = 8
 	longKeySize  = 32
-	// maxSampleCount bounds each hash table at 384 MiB. A larger base is sampled at a larger stride.
-	maxSampleCount = 1<<26 - 1
-	searchDepth    = 6
+	bucketSize   = 6
+	// anchorBatchSize is the number of positions whose buckets are prefetched together.
+	anchorBatchSize = 256
+	// maxComparedSize bounds the time for one candidate.
+	maxComparedSize = 4096
+	// searchBatchSize is below anchorBatchSize, because a search often jumps.
+	searchBatchSize = 32
+
+	// An anchor is a position whose short key has a hash below shortAnchorLimit. Some also have a long key.
+	shortAnchorLimit = math.MaxUint64 / 3
+	longAnchorLimit  = shortAnchorLimit / 2
+	bytesPerBucket   = 9
+
 	// A new alignment must match minGain more bytes than the current one, up to lookaheadSize after the exact match.
 	minGain       = 14
 	lookaheadSize = 48
 )
 
-// Copy states that Length bytes of the target at Position resemble those of the base at Source.
-type Copy struct {
-	Position, Source, Length int32
+// bucket holds the last positions of the base whose keys have the same hash, and eight more bits of each hash.
+type bucket struct {
+	positions [bucketSize]uint32
+	tags      [bucketSize]uint8
+	nextIndex uint16
 }
 
-func (c Copy) end() int   { return int(c.Position + c.Length) }
-func (c Copy) shift() int { return int(c.Source - c.Position) }
-
-// hashTable chains the samples of the base that have the same hash. Sample n starts at (n-1)*stride.
-type hashTable struct {
-	heads, links    []uint32
-	keySize, stride int
-}
-
-func newHashTable(memory *arena.Arena, base []byte, keySize, stride int) hashTable {
-	sampleCount := len(base)/stride + 1
-	table := hashTable{
-		heads:   arena.Allocate[uint32](memory, 1<<(bits.Len(uint(sampleCount))-1)),
-		links:   arena.Allocate[uint32](memory, sampleCount+1),
-		keySize: keySize,
-		stride:  stride,
-	}
-	for sample, offset := uint32(1), 0; offset+longKeySize <= len(base); sample, offset = sample+1, offset+stride {
-		head := table.findHead(base[offset:])
-		table.links[sample], *head = *head, sample
-	}
-	return table
-}
-
-func (t *hashTable) findHead(key []byte) *uint32 {
-	var hash uint64
-	for offset := 0; offset < t.keySize; offset += 8 {
-		hash = (bits.RotateLeft64(hash, 29) + binary.LittleEndian.Uint64(key[offset:])) * 0x9e3779b185ebca87
-	}
-	return &t.heads[hash>>32*uint64(len(t.heads))>>32]
+// probe is the lookup of one key.
+type probe struct {
+	position, bucketIndex uint32
+	tag                   uint8
 }
 
 // Index finds approximate matches in a base. It is safe for concurrent use.
+//
+// It has only the keys at anchors, positions that their own bytes select. So a search skips most of the target too.
 type Index struct {
-	base   []byte
-	tables [2]hashTable
+	base    []byte
+	buckets []bucket
+}
+
+// probeList holds the probes of one batch.
+type probeList struct {
+	probes    [2 * anchorBatchSize]probe
+	addresses [2 * anchorBatchSize]uintptr
+	anchors   [anchorBatchSize]uint16
+}
+
+// hashWord makes no anchor of zeros, which are too frequent to locate anything.
+func hashWord(data []byte) uint64 {
+	word := binary.LittleEndian.Uint64(data)
+	return (word^word>>29)*0x9e3779b185ebca87 - 1
+}
+
+// listProbes returns the probes of the anchors among up to count positions from start, and prefetches their buckets.
+func (x *Index) listProbes(list *probeList, data []byte, start, count int) []probe {
+	anchorCount := 0
+	for offset := range min(count, len(data)-longKeySize+1-start) {
+		list.anchors[uint8(anchorCount)] = uint16(offset)
+		anchorCount += entropy.ToBit(hashWord(data[start+offset:start+offset+shortKeySize]) < shortAnchorLimit)
+	}
+	probes := list.probes[:0]
+	appendProbe := func(position int, hash uint64) {
+		hash = (hash ^ hash>>32) * 0xc2b2ae3d27d4eb4f
+		index := uint32(hash >> 32 * uint64(len(x.buckets)) >> 32)
+		list.addresses[len(probes)] = arena.Locate(x.buckets, index)
+		probes = append(probes, probe{uint32(position), index, uint8(hash>>24) | 1})
+	}
+	for _, offset := range list.anchors[:anchorCount] {
+		position := start + int(offset)
+		key := data[position : position+longKeySize]
+		hash := hashWord(key)
+		appendProbe(position, hash)
+		if hash < longAnchorLimit {
+			appendProbe(position, hash+bits.RotateLeft64(hashWord(key[8:]), 17)+
+				bits.RotateLeft64(hashWord(key[16:]), 34)+bits.RotateLeft64(hashWord(key[24:]), 51))
+		}
+	}
+	arena.Prefetch(list.addresses[:len(probes)])
+	return probes
 }
 
 // NewIndex indexes base, which must be smaller than 1 GiB. The index is valid until memory is freed.
 func NewIndex(memory *arena.Arena, base []byte) *Index {
-	// An odd stride samples every offset within the records of a table.
-	stride := max(3, len(base)/maxSampleCount+1) | 1
-	return &Index{base, [2]hashTable{
-		newHashTable(memory, base, longKeySize, 2*stride+1),
-		newHashTable(memory, base, shortKeySize, stride),
-	}}
+	x := &Index{base, arena.Allocate[bucket](memory, len(base)/bytesPerBucket+1)}
+	var list probeList
+	for start := 0; start < len(base); start += anchorBatchSize {
+		for _, next := range x.listProbes(&list, base, start, anchorBatchSize) {
+			target := &x.buckets[next.bucketIndex]
+			index := target.nextIndex
+			target.positions[index], target.tags[index] = next.position, next.tag
+			target.nextIndex = (index + 1) % bucketSize
+		}
+	}
+	return x
 }
 
 // FindAlignments returns exact matches, in target order, that each begin a better alignment of target with the base
-// than the one before. This is bsdiff's rule, with hash tables instead of a suffix array.
+// than the one before. This is bsdiff's rule, with a hash table instead of a suffix array.
 func (x *Index) FindAlignments(target []byte) []Copy {
 	var alignments []Copy
-	shift, previousEnd := len(x.base), 0
+	var list probeList
+	var probes []probe
+	shift, previousEnd, listedEnd := len(x.base), 0, 0
 	for position := 0; position+longKeySize <= len(target); {
-		if length := xz.CountCommonPrefix(x.base[min(position+shift, len(x.base)):], target[position:]); length >= 8 {
+		if length := x.measureMatch(target, position, shift); length >= shortKeySize {
 			position += length
 			previousEnd = position
 			continue
 		}
-		source, length := x.findMatch(target[position:], position+shift)
-		window := target[position:min(position+length+lookaheadSize, len(target))]
-		if length == 0 || x.countEqualBytes(window, source)-x.countEqualBytes(window, position+shift) < minGain {
+		// One edited word is no reason to search.
+		if position == previousEnd &&
+			x.measureMatch(target[:position+longKeySize], position+wordSize, shift) >= shortKeySize {
+			position += wordSize
+			continue
+		}
+		if position >= listedEnd {
+			probes, listedEnd = x.listProbes(&list, target, position, searchBatchSize), position+searchBatchSize
+		}
+		for len(probes) > 0 && int(probes[0].position) < position {
+			probes = probes[1:]
+		}
+		if len(probes) == 0 || int(probes[0].position) > position {
+			position++
+			continue
+		}
+		source, length, backwardLength := x.findMatch(probes, target, previousEnd, shift)
+		start := position - backwardLength
+		window := target[start:min(position+length+lookaheadSize, len(target))]
+		if length == 0 ||
+			x.countEqualBytes(window, source-backwardLength)-x.countEqualBytes(window, start+shift) < minGain {
 			position += 1 + length/16
 			continue
 		}
 		shift = source - position
-		start := position
-		for start > previousEnd && start+shift > 0 && x.base[start+shift-1] == target[start-1] {
-			start--
-		}
 		position += length
 		previousEnd = position
 		alignments = append(alignments, Copy{int32(start), int32(start + shift), int32(position - start)})
@@ -102,30 +153,53 @@ func (x *Index) FindAlignments(target []byte) []Copy {
 	return alignments
 }
 
-// findMatch returns a long prefix of data in the base, preferring one near expectedSource.
-func (x *Index) findMatch(data []byte, expectedSource int) (source, length int) {
-	data = data[:min(len(data), 4096)]
-	bestScore := 0
-	for tableIndex := range x.tables {
-		table := &x.tables[tableIndex]
-		sample := *table.findHead(data)
-		for depth := 0; sample != 0 && depth < searchDepth; depth++ {
-			offset := int(sample-1) * table.stride
-			sample = table.links[sample]
-			commonLength := xz.CountCommonPrefix(x.base[offset:], data)
-			score := 4*commonLength - entropy.CountBits(max(offset-expectedSource, expectedSource-offset))
-			if commonLength >= shortKeySize && score > bestScore {
-				source, length, bestScore = offset, commonLength, score
-			}
-		}
-	}
-	return source, length
+func (x *Index) measureMatch(target []byte, position, shift int) int {
+	return xz.CountCommonPrefix(x.base[min(position+shift, len(x.base)):], target[position:])
 }
 
-func (x *Index) countEqualBytes(data []byte, source int) int {
-	count := 0
-	for offset, value := range x.base[min(source, len(x.base)):min(source+len(data), len(x.base))] {
-		count += entropy.ToBit(value == data[offset])
+// findMatch returns a long match at the position of the first probe, preferring one near the current shift. It also
+// has backwardLength bytes before that position, from minStart on.
+func (x *Index) findMatch(probes []probe, target []byte, minStart, shift int) (source, length, backwardLength int) {
+	var sources [2 * bucketSize]uint32
+	var addresses [len(sources)]uintptr
+	position, count := int(probes[0].position), 0
+	for ; len(probes) > 0 && int(probes[0].position) == position; probes = probes[1:] {
+		found := &x.buckets[probes[0].bucketIndex]
+		for index, candidate := range &found.positions {
+			sources[count], addresses[count] = candidate, arena.Locate(x.base, candidate)
+			count += entropy.ToBit(found.tags[index] == probes[0].tag)
+		}
+	}
+	if count > 1 {
+		arena.Prefetch(addresses[:count])
+	}
+	data, bestScore := target[position:min(position+maxComparedSize, len(target))], 0
+	for _, candidate := range sources[:count] {
+		offset := int(candidate)
+		forward, backward := xz.CountCommonPrefix(x.base[offset:], data), 0
+		if forward < shortKeySize {
+			continue
+		}
+		for backward < min(position-minStart, offset, maxComparedSize) &&
+			x.base[offset-1-backward] == target[position-1-backward] {
+			backward++
+		}
+		if score := 4*(forward+backward) - entropy.CountMagnitudeBits(int32(offset-position-shift)); score > bestScore {
+			source, length, backwardLength, bestScore = offset, forward, backward, score
+		}
+	}
+	return source, length, backwardLength
+}
+
+func (x *Index) countEqualBytes(data []byte, source int) (count int) {
+	const lowBits = 0x7f7f7f7f7f7f7f7f
+	base := x.base[min(source, len(x.base)):]
+	for ; len(base) >= 8 && len(data) >= 8; base, data = base[8:], data[8:] {
+		difference := binary.LittleEndian.Uint64(base) ^ binary.LittleEndian.Uint64(data)
+		count += int((^(difference&lowBits + lowBits | difference | lowBits) >> 7) * 0x0101010101010101 >> 56)
+	}
+	for offset := range min(len(base), len(data)) {
+		count += entropy.ToBit(base[offset] == data[offset])
 	}
 	return count
 }

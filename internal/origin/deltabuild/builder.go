@@ -140,7 +140,7 @@ func (b *Builder) ListUnbuilt(pairs []Pair) []Pair {
 			return true
 		}
 		defer target.Close()
-		if delta.CheckPackage(io.NewSectionReader(target, 0, pair.Target.Size)) != nil {
+		if delta.CheckPackage(io.NewSectionReader(target, 0, pair.Target.Size), delta.FormPublished) != nil {
 			b.failures[pair.ID()] = buildFailure{count: maxAttemptCount}
 			return true
 		}

@@ -34,7 +34,8 @@ func (b *Builder) ExplainResult(pair Pair) string {
 	}
 	if target, err := os.Open(b.config.FormatPath(pair.Target.SHA256)); err == nil {
 		defer target.Close()
-		if err := delta.CheckPackage(io.NewSectionReader(target, 0, pair.Target.Size)); err != nil {
+		err := delta.CheckPackage(io.NewSectionReader(target, 0, pair.Target.Size), delta.FormPublished)
+		if err != nil {
 			return err.Error()
 		}
 	}

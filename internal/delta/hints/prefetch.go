@@ -1,8 +1,0 @@
-//go:build amd64 || arm64
-
-package hints
-
-// prefetchMemory starts to load addresses into the cache and does not wait for them. They need not be valid.
-//
-//go:noescape
-func prefetchMemory(addresses []uintptr)
