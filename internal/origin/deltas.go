@@ -55,7 +55,7 @@ func (o *origin) openDeltaBuilder() (err error) {
 	}
 	o.lateDeltas = latedelta.New(latedelta.Config{
 		Swarm: o.swarm, Key: o.key, Builder: o.deltas, Store: o.store, Logger: o.Logger,
-		NewImporter: func() *importer.Importer { return o.newImporter(false) },
+		NewImporter: func() *importer.Importer { return o.newImporter(false, nil) },
 		CopyContents: func(ctx context.Context, hashes []index.Hash) error {
 			return o.replicas.CopyContents(ctx, hashes)
 		},

@@ -141,7 +141,11 @@ func (p *publication) runStages(ctx context.Context) error {
 	if err := p.catchUp(ctx); err != nil {
 		return err
 	}
-	p.importer = p.newImporter(p.request.DryRun)
+	var onEarlyCommit func(...index.Hash)
+	if p.replicaCopy != nil && len(p.states.Roster().Replicas) > 0 {
+		onEarlyCommit = p.replicaCopy.AddContents
+	}
+	p.importer = p.newImporter(p.request.DryRun, onEarlyCommit)
 	defer p.releaseImports()
 	err := p.attemptPublish(ctx)
 	for attempt := 1; attempt < maxCommitAttempts; attempt++ {
@@ -223,10 +227,11 @@ func (p *publication) startStage(stage string) {
 	p.reportProgress(control.Progress{Stage: stage})
 }
 
-func (o *origin) newImporter(isDryRun bool) *importer.Importer {
+func (o *origin) newImporter(isDryRun bool, onEarlyCommit func(...index.Hash)) *importer.Importer {
 	return importer.New(importer.Config{
 		Store: o.store, Catalog: o.catalog, TemporaryDirectory: o.StateDirectory, IsDryRun: isDryRun,
 		TrustsStore: o.replicas.HasCompleteReplica(), OnNewContent: o.collector.MarkUnpublished, Logger: o.Logger,
+		OnEarlyCommit: onEarlyCommit,
 	}, o.states.Roster().Withdrawn)
 }
 

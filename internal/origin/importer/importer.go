@@ -31,7 +31,9 @@ type Config struct {
 	TrustsStore bool
 	// OnNewContent is called concurrently for each import that the store lacked.
 	OnNewContent func(index.Hash)
-	Logger       *slog.Logger
+	// OnEarlyCommit, unless nil, makes the importer commit new content while it imports more, and receives its hashes.
+	OnEarlyCommit func(...index.Hash)
+	Logger        *slog.Logger
 }
 
 // Importer holds the imports of one publish until [Importer.Release]. Withdrawn content is hashed but not stored.
@@ -46,6 +48,7 @@ type Importer struct {
 	loadSnapshot func() *store.Snapshot
 	// verifications maps a hash to the function that returns the result of its one verification.
 	verifications sync.Map
+	early         earlyCommits
 }
 
 // New returns an importer that omits the withdrawn hashes.
@@ -105,6 +108,7 @@ func (i *Importer) Import(content io.Reader, size int64) (index.Blob, error) {
 		i.uncommittedHashes.Store(blob.SHA256, nil)
 		if !i.config.Store.IsComplete(blob.SHA256) {
 			i.config.OnNewContent(blob.SHA256)
+			i.queueEarlyCommit(blob)
 		}
 	}
 	return blob, err
@@ -144,10 +148,16 @@ func (i *Importer) CommitImports() (hashes []index.Hash, _ error) {
 }
 
 // CommitKeys makes the imported content and the keys of keyedBlobs durable.
-func (i *Importer) CommitKeys(keyedBlobs []index.Blob) error { return i.batch.Commit(keyedBlobs...) }
+func (i *Importer) CommitKeys(keyedBlobs []index.Blob) error {
+	if err := i.finishEarlyCommits(); err != nil {
+		return err
+	}
+	return i.batch.Commit(keyedBlobs...)
+}
 
 // Release lets a collection delete the unpublished imports. i can import again afterward.
 func (i *Importer) Release() {
+	_ = i.finishEarlyCommits() // The imports are abandoned.
 	i.batch.Release()
 	i.loadSnapshot = sync.OnceValue(i.config.Store.TakeSnapshot)
 	i.uncommittedHashes.Clear()

@@ -85,3 +85,24 @@ func TestPatchChainIsBoundedAndAcyclic(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeImportsAreDurableAndReportedBeforeTheLastOne(t *testing.T) {
+	config, storage := createConfig(t)
+	committed := make(chan []index.Hash, 1)
+	config.OnEarlyCommit = func(hashes ...index.Hash) { committed <- hashes }
+	importer := New(config, nil)
+	defer importer.Release()
+	importText := func(content string) index.Hash {
+		blob, err := importer.Import(strings.NewReader(content), int64(len(content)))
+		testcheck.RequireNoError(t, err)
+		return blob.SHA256
+	}
+	expected := []index.Hash{importText("first"), importText(strings.Repeat("\x00", minEarlyCommitSize))}
+	if actual := <-committed; !slices.Equal(expected, actual) || !storage.Store.IsComplete(expected[0]) {
+		t.Fatalf("early commit: expected the complete contents %v, actual %v", expected, actual)
+	}
+	lastHash := importText("last")
+	if hashes, err := importer.CommitImports(); err != nil || len(hashes) != 3 || !storage.Store.IsComplete(lastHash) {
+		t.Errorf("final commit: expected 3 complete contents, actual %v, error %v", hashes, err)
+	}
+}

@@ -223,6 +223,17 @@ func (b *Batch) Commit(keyedBlobs ...index.Blob) error {
 	return nil
 }
 
+// CommitSome makes the imports that have hashes complete and durable. It may run concurrently with [Batch.Import].
+func (b *Batch) CommitSome(hashes []index.Hash) error {
+	entries := make([]*entry, len(hashes))
+	b.mutex.Lock()
+	for hashIndex, contentHash := range hashes {
+		entries[hashIndex] = b.files[contentHash].entry
+	}
+	b.mutex.Unlock()
+	return b.store.commitEntries(entries)
+}
+
 // Release releases the blobs of the batch. Uncommitted imports become partial files.
 func (b *Batch) Release() {
 	for _, file := range b.files {
