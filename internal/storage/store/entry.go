@@ -54,11 +54,12 @@ type entry struct {
 	pieces         bitset.BitSet  // unused while complete
 	buffered       map[int][]byte // the stored pieces that are not in the data file yet
 	pieceHashes    []byte
-	hasUnsavedList bool  // the next write stores pieceHashes too
-	writtenEnd     int64 // end offset of the last piece in the data file
-	unwrittenBytes int64 // share of Store.unwrittenBytes
-	needsScan      bool  // a resumed file awaits its piece hash list
-	isVerified     bool  // the whole data file matched blob.SHA256 when it was written
+	hasUnsavedList bool    // the next write stores pieceHashes too
+	writtenEnd     int64   // end offset of the last piece in the data file
+	unwrittenBytes int64   // share of Store.unwrittenBytes
+	needsScan      bool    // a resumed file awaits its piece hash list
+	isVerified     bool    // the whole data file matched blob.SHA256 when it was written
+	checksum       *uint32 // the CRC-32C of the bytes of that write, or nil
 	isWithdrawn    bool
 	changed        chan struct{} // closed at the next change; nil without waiters
 	awaitedPieces  []int         // the only pieces whose arrival closes changed
@@ -260,7 +261,7 @@ func (e *entry) discardData(epoch int, cause error) error {
 		e.isComplete.Store(false)
 		e.pieces.ClearAll()
 		e.dropBufferedPieces()
-		e.writtenEnd, e.needsScan, e.isVerified = 0, false, false
+		e.writtenEnd, e.needsScan, e.isVerified, e.checksum = 0, false, false, nil
 		e.setUnwrittenBytes(e.blob.Size)
 	})
 	e.pathMutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"slices"
 	"sync"
@@ -23,6 +24,7 @@ type stagedFile struct {
 	writebackOffset int64
 	blob            index.Blob
 	pieceHashes     []byte
+	checksum        *uint32 // nil for a link
 }
 
 var zeroBlock [blockSize]byte
@@ -55,10 +57,13 @@ func (d *disk) createStagedPath() string {
 
 // hashContent describes content, which must have exactly size bytes.
 func (f *stagedFile) hashContent(content io.Reader, size int64) (err error) {
-	f.blob, f.pieceHashes, err = index.HashBlob(content, size)
+	checksummer := crc32.New(checksumTable)
+	f.blob, f.pieceHashes, err = index.HashBlob(io.TeeReader(content, checksummer), size)
 	if err != nil {
 		return err
 	}
+	checksum := checksummer.Sum32()
+	f.checksum = &checksum
 	if _, err := io.ReadFull(content, make([]byte, 1)); err == nil {
 		return fmt.Errorf("%w: content is longer than the expected %d bytes", index.ErrHashMismatch, size)
 	} else if err != io.EOF {
@@ -106,7 +111,7 @@ func (e *entry) installStagedFile(staged *stagedFile) error {
 	}
 	e.epoch++
 	e.changeState(func() {
-		e.isVerified, e.needsScan = true, false
+		e.isVerified, e.checksum, e.needsScan = true, staged.checksum, false
 		e.dropBufferedPieces()
 		for pieceIndex := range e.blob.PieceCount() {
 			e.markPiece(pieceIndex)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"sync"
@@ -14,6 +15,8 @@ import (
 
 // writebackInterval is the number of written bytes between two requests for writeback.
 const writebackInterval = 2 << 20
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 var bufferPool = sync.Pool{New: func() any { return new([index.MaxPieceSize]byte) }}
 
@@ -68,7 +71,7 @@ func (r *commitRequest) syncAndVerify() {
 	case e.isRenamed:
 		err = nil // Another request has synced and verified the file.
 	case err == nil || errors.Is(err, os.ErrNotExist):
-		if err = disk.checkFileHash(path, e.blob.SHA256); isDataLoss(err) {
+		if err = e.checkSyncedFile(path); isDataLoss(err) {
 			err = e.reportCorruption(err)
 		}
 	}
@@ -77,15 +80,39 @@ func (r *commitRequest) syncAndVerify() {
 	r.discardOnError(err)
 }
 
+// checkSyncedFile returns an error wrapping [index.ErrHashMismatch] unless the file at path has the entry's content.
+// Bytes that were hashed as they were written can since have changed only by accident, which a checksum detects.
+func (e *entry) checkSyncedFile(path string) error {
+	e.mutex.Lock()
+	expected := e.checksum
+	e.mutex.Unlock()
+	if expected == nil {
+		return e.store.disk.checkFileHash(path, e.blob.SHA256)
+	}
+	checksummer := crc32.New(checksumTable)
+	size, err := e.store.disk.readFileInto(checksummer, path)
+	if actual := checksummer.Sum32(); err == nil && (actual != *expected || size != e.blob.Size) {
+		return fmt.Errorf("%s: %w: expected %d bytes with checksum %08x, actual %d with %08x",
+			path, index.ErrHashMismatch, e.blob.Size, *expected, size, actual)
+	}
+	return err
+}
+
 // checkFileHash returns an error wrapping [index.ErrHashMismatch] unless the file at path has expectedHash.
 func (d *disk) checkFileHash(path string, expectedHash index.Hash) error {
+	hasher := sha256.New()
+	if _, err := d.readFileInto(hasher, path); err != nil {
+		return err
+	}
+	return compareHashes(path, expectedHash, index.Hash(hasher.Sum(nil)))
+}
+
+func (d *disk) readFileInto(output io.Writer, path string) (size int64, _ error) {
 	buffer := bufferPool.Get().(*[index.MaxPieceSize]byte)
 	defer bufferPool.Put(buffer)
-	return d.useFile(path, os.O_RDONLY, func(file *os.File) error {
-		hasher := sha256.New()
-		if _, err := io.CopyBuffer(hasher, io.LimitReader(file, index.MaxBlobSize+1), buffer[:]); err != nil {
-			return err
-		}
-		return compareHashes(path, expectedHash, index.Hash(hasher.Sum(nil)))
+	err := d.useFile(path, os.O_RDONLY, func(file *os.File) (err error) {
+		size, err = io.CopyBuffer(output, io.LimitReader(file, index.MaxBlobSize+1), buffer[:])
+		return err
 	})
+	return size, err
 }
