@@ -9,16 +9,22 @@ import (
 // ThreadBudget counts the threads that rebuild, so that parts use only idle ones for their groups of kernel modules.
 // It never delays a part. It is safe for concurrent use, and a nil budget has no idle threads.
 type ThreadBudget struct {
-	limit     int32
-	busyCount atomic.Int32
+	limit, busyCount atomic.Int32
 }
 
 // NewThreadBudget returns a budget of threadCount threads.
-func NewThreadBudget(threadCount int) *ThreadBudget { return &ThreadBudget{limit: int32(threadCount)} }
+func NewThreadBudget(threadCount int) *ThreadBudget {
+	b := &ThreadBudget{}
+	b.SetLimit(threadCount)
+	return b
+}
+
+// SetLimit changes the number of threads. A group that has started keeps its thread.
+func (b *ThreadBudget) SetLimit(threadCount int) { b.limit.Store(int32(threadCount)) }
 
 // addBusy changes the number of busy threads, and reports whether it is then within the limit.
 func (b *ThreadBudget) addBusy(change int32) bool {
-	return b != nil && b.busyCount.Add(change) <= b.limit
+	return b != nil && b.busyCount.Add(change) <= b.limit.Load()
 }
 
 // forEach calls visit with each index below count until the first error, on the calling thread and on idle ones.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -40,14 +41,14 @@ func LimitThreadCount(threadCount int, threadMemory uint64) int {
 
 func (t task) computeMemoryLimit() int64 {
 	if t.TargetHash != nil {
-		return memoryLimitFactor * GenerationMemory * int64(t.ThreadCount)
+		return memoryLimitFactor * GenerationMemory * int64(t.MaxThreadCount)
 	}
-	return memoryLimitFactor * RebuildMemory * int64(t.ThreadCount)
+	return memoryLimitFactor * RebuildMemory * int64(t.MaxThreadCount)
 }
 
 // watchMemory returns an error when the resident size exceeds limit or ctx ends. A resource limit would count the
 // address space that the Go runtime reserves.
-func watchMemory(ctx context.Context, limit int64) error {
+func watchMemory(ctx context.Context, limit *atomic.Int64) error {
 	for ticks := time.Tick(memoryCheckInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -59,8 +60,8 @@ func watchMemory(ctx context.Context, limit int64) error {
 		if _, err := fmt.Sscan(string(statistics), &totalPages, &residentPages); err != nil {
 			return fmt.Errorf("read /proc/self/statm: %w", err)
 		}
-		if residentSize := residentPages * int64(os.Getpagesize()); residentSize > limit {
-			return fmt.Errorf("resident size %d exceeds the limit of %d bytes", residentSize, limit)
+		if residentSize := residentPages * int64(os.Getpagesize()); residentSize > limit.Load() {
+			return fmt.Errorf("resident size %d exceeds the limit of %d bytes", residentSize, limit.Load())
 		}
 	}
 }

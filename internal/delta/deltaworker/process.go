@@ -1,151 +1,74 @@
-// Package deltaworker runs the delta codec in a child process, so that its memory use, its processor priority and
-// its crashes do not affect a daemon. One process handles one package.
+// Package deltaworker runs the delta codec in child processes, so that its memory use, its processor priority and
+// its crashes do not affect a daemon. A child handles one package at a time.
 //
-// The parent passes open files as descriptors, and writes JSON values to the child's standard input: a task, and
-// then the index of each part to rebuild. The child answers each part with a [Result]. It exits when its standard
-// input ends, and therefore with its parent.
+// The child's standard input is a socket. The parent sends a task with its open files, and then the index of each part
+// to rebuild. The child answers each part with a [Result]. It exits when the socket is closed, and therefore with its
+// parent.
 package deltaworker
 
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 
-	"pkgswarm/internal/delta"
+	"golang.org/x/sys/unix"
+
 	"pkgswarm/internal/format/index"
 )
 
 // CommandName is the first argument with which a program that uses this package must call [Serve].
 const CommandName = "delta-worker"
 
-// task is the first message to the child. Its files are the output, the base if HasBaseFile is set, and the inputs.
-type task struct {
-	// TargetHash is set to generate a delta, whose one input is the target. Otherwise the inputs are deltas.
-	TargetHash       *index.Hash
-	Form             delta.Form
-	FileCount        int
-	HasBaseFile      bool
-	RootDirectory    string
-	ScratchDirectory string
-	ThreadCount      int
-	IsBackground     bool
+// child is a running process.
+type child struct {
+	*channel
+	command       *exec.Cmd
+	standardError bytes.Buffer
 }
 
-// Result reports the end of one part, or of the generation of a delta.
-type Result struct {
-	PartIndex int
-	// Error is empty after a success.
-	Error string
-	// IsUnsupported is set if a repetition would fail too.
-	IsUnsupported bool
-}
-
-// Process is a running child.
-type Process struct {
-	// Results is closed when the process has ended.
-	Results <-chan Result
-
-	command  *exec.Cmd
-	requests *json.Encoder
-	// exitError is set before Results is closed.
-	exitError error
-}
-
-func startProcess(work task, output, base *os.File, inputs []*os.File) (*Process, error) {
-	// This path names the running program even after an upgrade has replaced its file.
-	command := exec.Command("/proc/self/exe", CommandName)
-	command.Args[0] = os.Args[0]
-	command.ExtraFiles = []*os.File{output}
-	work.HasBaseFile = base != nil
-	if work.HasBaseFile {
-		command.ExtraFiles = append(command.ExtraFiles, base)
+func startChild() (*child, error) {
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("create the socket of %s: %w", CommandName, err)
 	}
-	command.ExtraFiles = append(command.ExtraFiles, inputs...)
-	work.FileCount = len(command.ExtraFiles)
-	var standardError bytes.Buffer
-	command.Stderr = &standardError
-	requests, inputErr := command.StdinPipe()
-	responses, outputErr := command.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr); err != nil {
+	childSocket := os.NewFile(uintptr(descriptors[1]), "socket")
+	defer childSocket.Close()
+	// This path names the running program even after an upgrade has replaced its file.
+	c := &child{command: exec.Command("/proc/self/exe", CommandName)}
+	c.command.Args[0], c.command.Stdin, c.command.Stderr = os.Args[0], childSocket, &c.standardError
+	if c.channel, err = newChannel(os.NewFile(uintptr(descriptors[0]), "socket")); err != nil {
 		return nil, err
 	}
-	if err := command.Start(); err != nil {
+	if err := c.command.Start(); err != nil {
+		c.Close()
 		return nil, fmt.Errorf("start %s: %w", CommandName, err)
 	}
-	results := make(chan Result)
-	process := &Process{Results: results, command: command, requests: json.NewEncoder(requests)}
-	go func() {
-		defer close(results)
-		forwardResults(responses, results)
-		_ = command.Process.Kill() // The process has usually exited.
-		_ = command.Wait()         // ProcessState describes the exit.
-		process.exitError = fmt.Errorf("%s ended (%s): %.300q",
-			CommandName, command.ProcessState, standardError.Bytes())
-	}()
-	_ = process.requests.Encode(work) // If the child has ended, Results is closed.
-	return process, nil
+	return c, nil
 }
 
-func forwardResults(responses io.Reader, results chan<- Result) {
-	for decoder := json.NewDecoder(responses); ; {
-		var result Result
-		if decoder.Decode(&result) != nil {
-			return
-		}
-		results <- result
+// startTask ignores a failure, because a child that has ended also fails receiveMessage.
+func (c *child) startTask(work task, output, base *os.File, inputs []*os.File) {
+	files := []*os.File{output}
+	if work.HasBaseFile = base != nil; work.HasBaseFile {
+		files = append(files, base)
+	}
+	if c.sendMessage(request{Task: &work}, append(files, inputs...)...) != nil {
+		c.kill()
 	}
 }
 
-// StartPart requests the rebuild of the part at partIndex, concurrently with those that are running.
-func (p *Process) StartPart(partIndex int) {
-	_ = p.requests.Encode(partIndex) // If the child has ended, Results is closed.
+func (c *child) kill() {
+	_ = c.command.Process.Kill() // It fails only if the process has ended.
 }
 
-// Kill ends the process, waits for it, and returns an error that describes its exit.
-func (p *Process) Kill() error {
-	_ = p.command.Process.Kill() // Fails only if the process has ended.
-	for range p.Results {
-	}
-	return p.exitError
-}
-
-// Close ends the process without waiting for it: at idle priority, even an exit can take seconds.
-func (p *Process) Close() {
-	_ = p.command.Process.Kill() // Fails only if the process has ended.
-	go func() { _ = p.Kill() }() // The error describes this kill.
-}
-
-// Rebuild describes the rebuild of one package. At least one of RootDirectory and Base is set.
-type Rebuild struct {
-	// Deltas is a chain, oldest first. The last one needs only its header and the bytes of the started parts.
-	Deltas []*os.File
-	// RootDirectory holds the installed files of the first delta's base.
-	RootDirectory string
-	// Base is that package's file. It serves the parts for which the installed files do not suffice.
-	Base *os.File
-	// Form selects the encoding of the package in Output.
-	Form delta.Form
-	// Output receives each part at its offset in that form. The caller verifies it.
-	Output           *os.File
-	ScratchDirectory string
-	// MaxPartCount is the number of parts that the caller runs concurrently. It determines the memory limit.
-	MaxPartCount int
-	// IsBackground selects idle priority.
-	IsBackground bool
-}
-
-// Start starts a process that waits for [Process.StartPart]. The caller must kill it.
-func (r Rebuild) Start() (*Process, error) {
-	work := task{
-		Form: r.Form, RootDirectory: r.RootDirectory, ScratchDirectory: r.ScratchDirectory,
-		ThreadCount: r.MaxPartCount, IsBackground: r.IsBackground,
-	}
-	return startProcess(work, r.Output, r.Base, r.Deltas)
+// killAndWait returns an error that describes the exit.
+func (c *child) killAndWait() error {
+	c.kill()
+	_ = c.command.Wait() // ProcessState describes the exit.
+	c.Close()
+	return fmt.Errorf("%s ended (%s): %.300q", CommandName, c.command.ProcessState, c.standardError.Bytes())
 }
 
 // Generation describes the generation of one delta.
@@ -158,21 +81,18 @@ type Generation struct {
 	ThreadCount      int
 }
 
-// Run writes the delta to Output, and verifies that it rebuilds content with TargetHash.
-func (g Generation) Run(ctx context.Context) Result {
-	work := task{TargetHash: &g.TargetHash, ScratchDirectory: g.ScratchDirectory, ThreadCount: g.ThreadCount}
-	process, err := startProcess(work, g.Output, g.Base, []*os.File{g.Target})
+// Run writes the delta to Output in a new process, and verifies that it rebuilds content with TargetHash.
+func (g Generation) Run(ctx context.Context) (result Result) {
+	c, err := startChild()
 	if err != nil {
 		return Result{Error: err.Error()}
 	}
-	var result Result
-	var hasResult bool
-	select {
-	case result, hasResult = <-process.Results:
-	case <-ctx.Done():
-	}
-	if exitError := process.Kill(); !hasResult {
-		result.Error = exitError.Error()
+	defer context.AfterFunc(ctx, c.kill)()
+	work := task{TargetHash: &g.TargetHash, ScratchDirectory: g.ScratchDirectory, MaxThreadCount: g.ThreadCount}
+	c.startTask(work, g.Output, g.Base, []*os.File{g.Target})
+	_, err = c.receiveMessage(&result)
+	if exitError := c.killAndWait(); err != nil {
+		return Result{Error: exitError.Error()}
 	}
 	return result
 }

@@ -4,12 +4,13 @@ import (
 	"bufio"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"pkgswarm/internal/delta"
 	"pkgswarm/internal/delta/plainform"
@@ -17,54 +18,106 @@ import (
 	"pkgswarm/internal/format/index"
 )
 
-// firstDescriptor is the descriptor of the first file that a parent passes.
-const firstDescriptor = 3
-
-// worker is the state of the child. It closes nothing, because the process ends with its task.
+// worker is the child's state for one task.
 type worker struct {
 	task
+	parent *channel
 	output *os.File
 	// base is nil unless HasBaseFile is set.
-	base   *io.SectionReader
-	inputs []*io.SectionReader
+	base    *io.SectionReader
+	inputs  []*io.SectionReader
+	bases   []openBaseFunc
+	threads *delta.ThreadBudget
 
-	responseMutex sync.Mutex
+	// mutex guards resources, which the end of the task closes.
+	mutex     sync.Mutex
+	resources []io.Closer
 }
 
 // Serve is the main function of the child. The process must exit when it returns.
 func Serve(ctx context.Context) error {
-	requests := json.NewDecoder(os.Stdin)
-	var w worker
-	if err := requests.Decode(&w.task); err != nil {
-		return fmt.Errorf("read the task: %w", err)
-	}
-	if err := w.openFiles(); err != nil {
+	parent, err := newChannel(os.Stdin)
+	if err != nil {
 		return err
 	}
-	lowerPriority(w.IsBackground)
+	var memoryLimit atomic.Int64
+	memoryLimit.Store(math.MaxInt64)
 	exitErrors := make(chan error, 2)
-	go func() { exitErrors <- watchMemory(ctx, w.computeMemoryLimit()) }()
-	go func() { exitErrors <- w.serveRequests(ctx, requests) }()
+	go func() { exitErrors <- watchMemory(ctx, &memoryLimit) }()
+	go func() { exitErrors <- serveRequests(ctx, parent, &memoryLimit) }()
 	return <-exitErrors
 }
 
-func (w *worker) openFiles() error {
-	w.output = os.NewFile(firstDescriptor, "output")
-	for fileIndex := 1; fileIndex < w.FileCount; fileIndex++ {
-		input, err := newFileReader(os.NewFile(uintptr(firstDescriptor+fileIndex), "input"))
-		if err != nil {
-			return err
+// serveRequests returns when the parent closes its socket, without waiting for the work that it has started.
+func serveRequests(ctx context.Context, parent *channel, memoryLimit *atomic.Int64) error {
+	var w *worker
+	for isFirst := true; ; isFirst = false {
+		var next request
+		files, err := parent.receiveMessage(&next)
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return fmt.Errorf("read a request: %w", err)
+		case (next.Task == nil) == (w == nil):
+			return errors.New("expected exactly one task before the other requests")
+		case next.Task != nil:
+			if isFirst {
+				lowerPriority(next.Task.IsBackground)
+			}
+			memoryLimit.Store(next.Task.computeMemoryLimit())
+			w = &worker{task: *next.Task, parent: parent, threads: delta.NewThreadBudget(1)}
+			if err := w.startTask(ctx, files); err != nil {
+				return err
+			}
+		case next.PartIndex != nil:
+			go func(w *worker) { w.sendResult(*next.PartIndex, w.rebuildPart(ctx, *next.PartIndex)) }(w)
+		case next.EndsTask:
+			w.closeResources()
+			w = nil
+		default:
+			w.threads.SetLimit(next.ThreadCount)
 		}
-		if fileIndex == 1 && w.HasBaseFile {
-			w.base = input
-		} else {
-			w.inputs = append(w.inputs, input)
+	}
+}
+
+func (w *worker) startTask(ctx context.Context, files []*os.File) error {
+	for fileIndex, file := range files {
+		w.addResource(file)
+		reader, err := newFileReader(file)
+		switch {
+		case err != nil:
+			return err
+		case fileIndex == 0:
+			w.output = file
+		case fileIndex == 1 && w.HasBaseFile:
+			w.base = reader
+		default:
+			w.inputs = append(w.inputs, reader)
 		}
 	}
 	if len(w.inputs) == 0 {
-		return fmt.Errorf("the task has no input among its %d files", w.FileCount)
+		return fmt.Errorf("the task has no input among its %d files", len(files))
+	}
+	w.bases = w.listBases()
+	if w.TargetHash != nil {
+		go func() { w.sendResult(0, w.generateDelta(ctx)) }()
 	}
 	return nil
+}
+
+func (w *worker) addResource(resource io.Closer) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.resources = append(w.resources, resource)
+}
+
+func (w *worker) closeResources() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, resource := range w.resources {
+		resource.Close()
+	}
 }
 
 func newFileReader(file *os.File) (*io.SectionReader, error) {
@@ -75,31 +128,12 @@ func newFileReader(file *os.File) (*io.SectionReader, error) {
 	return io.NewSectionReader(file, 0, info.Size()), nil
 }
 
-// serveRequests returns when requests ends, without waiting for the work that it has started.
-func (w *worker) serveRequests(ctx context.Context, requests *json.Decoder) error {
-	if w.TargetHash != nil {
-		go func() { w.sendResult(0, w.generateDelta(ctx)) }()
-	}
-	bases := w.listBases()
-	for {
-		var partIndex int
-		if err := requests.Decode(&partIndex); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("read a part index: %w", err)
-		}
-		go func() { w.sendResult(partIndex, w.rebuildPart(ctx, partIndex, bases)) }()
-	}
-}
-
 func (w *worker) sendResult(partIndex int, err error) {
 	result := Result{PartIndex: partIndex, IsUnsupported: errors.Is(err, delta.ErrUnsupported)}
 	if err != nil {
-		result.Error = err.Error()
+		result.Error = fmt.Sprintf("%.*s", maxErrorLength, err)
 	}
-	w.responseMutex.Lock()
-	defer w.responseMutex.Unlock()
-	_ = json.NewEncoder(os.Stdout).Encode(result) // Without a parent, standard input ends too.
+	_ = w.parent.sendMessage(result) // Without a parent, serveRequests ends too.
 }
 
 // openBaseFunc returns the same base on every call.
@@ -126,19 +160,22 @@ func (w *worker) listBases() (bases []openBaseFunc) {
 
 // applyChain returns the files that all deltas but the last produce from base. It compresses none of them.
 func (w *worker) applyChain(base delta.Base) (delta.Base, error) {
+	w.addResource(base)
 	for _, input := range w.inputs[:len(w.inputs)-1] {
 		step, err := delta.Open(input, input.Size())
 		if err != nil {
 			return nil, err
 		}
+		step.Threads = w.threads
 		if base, err = delta.NewPatchedBase(step, base, w.ScratchDirectory); err != nil {
 			return nil, err
 		}
+		w.addResource(base)
 	}
 	return base, nil
 }
 
-func (w *worker) rebuildPart(ctx context.Context, partIndex int, bases []openBaseFunc) error {
+func (w *worker) rebuildPart(ctx context.Context, partIndex int) error {
 	input := w.inputs[len(w.inputs)-1]
 	last, err := delta.Open(input, input.Size())
 	if err != nil {
@@ -147,8 +184,8 @@ func (w *worker) rebuildPart(ctx context.Context, partIndex int, bases []openBas
 	if partIndex < 0 || partIndex >= len(last.Parts) {
 		return fmt.Errorf("part index %d is outside the %d parts of the delta", partIndex, len(last.Parts))
 	}
-	err = delta.ErrBaseMismatch
-	for _, openBase := range bases {
+	last.Threads, err = w.threads, delta.ErrBaseMismatch
+	for _, openBase := range w.bases {
 		var base delta.Base
 		if base, err = openBase(); err != nil {
 			continue
@@ -163,7 +200,7 @@ func (w *worker) rebuildPart(ctx context.Context, partIndex int, bases []openBas
 
 func (w *worker) generateDelta(ctx context.Context) error {
 	output := bufio.NewWriter(w.output)
-	if err := delta.Generate(ctx, output, w.base, w.inputs[0], w.ThreadCount); err != nil {
+	if err := delta.Generate(ctx, output, w.base, w.inputs[0], w.MaxThreadCount); err != nil {
 		return err
 	}
 	if err := output.Flush(); err != nil {
@@ -194,7 +231,7 @@ func (w *worker) verifyDelta(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := generated.Rebuild(ctx, form, base, rebuilt, w.ThreadCount); err != nil {
+	if err := generated.Rebuild(ctx, form, base, rebuilt, w.MaxThreadCount); err != nil {
 		return err
 	}
 	return verifyHash(rebuilt, expectedHash)

@@ -91,6 +91,7 @@ type Rebuilder struct {
 	config       Config
 	installed    installedPackages
 	reservations reservations
+	workers      deltaworker.Pool
 	// planRequests wakes Run.
 	planRequests chan struct{}
 	// progressCount grows while any job advances.
@@ -282,6 +283,7 @@ func (r *Rebuilder) runOrAwaitJob(
 
 // Run plans the jobs until ctx ends.
 func (r *Rebuilder) Run(ctx context.Context) {
+	defer r.workers.CloseIdle()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {

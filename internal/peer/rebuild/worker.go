@@ -142,7 +142,7 @@ func (j *job) startWorker() (err error) {
 			return err
 		}
 	}
-	w.process, err = w.Start()
+	w.process, err = j.rebuilder.workers.Start(w.Rebuild)
 	if err != nil {
 		return err
 	}
