@@ -178,6 +178,8 @@ func TestLaggingPeerAppliesChainFromStaticMirror(t *testing.T) {
 	withFiles, withPackage := s.startMachine(), s.startPeer("--deltas=always")
 	s.requireVersion(withPackage, 0)
 	s.publishVersion(1)
+	// An empty result keeps the origin from building the direct delta.
+	s.writeFile(filepath.Join(s.Origin.StateDirectory, "deltas", s.formatHash(2)+"-"+s.formatHash(0)), "")
 	s.publishVersion(2)
 	s.requireNoError(withFiles.WaitForGeneration(s.ctx, s.ComputeGeneration(3)))
 	s.requireNoError(withPackage.WaitForGeneration(s.ctx, s.ComputeGeneration(3)))

@@ -63,6 +63,8 @@ def check_promise():
         observed = {"late delta used": is_rebuilt(packages[1], generation),
                     "same generation": all(server.get_status()["generation"] == generation for server in cluster.servers)}
 
+        # An empty result keeps the origin from building the direct delta.
+        (origin.state_directory / f"deltas/{packages[2].sha256}-{packages[0].sha256}").touch()
         origin.run_command("prepare-deltas", packages[2].file_path)
         generation = publish_packages(cluster, packages[2:])["generation"]
         cluster.synchronize_mirror()
