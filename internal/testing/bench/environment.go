@@ -64,10 +64,8 @@ func (e *environment) addHosts(ctx context.Context) (err error) {
 	for _, mirror := range e.cluster.Mirrors {
 		mirror.ConnectionLimit = servers.MirrorConnectionLimit
 	}
-	for _, replica := range e.cluster.Replicas {
-		if err := replica.Host.StartCountingFrom(ctx, e.cluster.Origin.Host); err != nil {
-			return err
-		}
+	if err := e.startCountingCopies(ctx); err != nil {
+		return err
 	}
 	if servers.Delay > 0 {
 		for _, host := range e.listServerHosts() {

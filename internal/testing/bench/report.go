@@ -82,7 +82,7 @@ type ServerBytes struct {
 	Origin   int64 `json:"origin"`
 	Trackers int64 `json:"trackers"`
 	Mirrors  int64 `json:"mirrors"`
-	// ReplicaCopies is what the origin sent to its replicas. The other fields exclude it.
+	// ReplicaCopies is the traffic among the origin and its replicas. The other fields exclude it.
 	ReplicaCopies int64 `json:"replica_copies,omitempty"`
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/concurrency/parallel"
@@ -28,7 +29,7 @@ type snapshot struct {
 	machineUsages, trackerUsages []testbed.Usage
 	originUsage                  testbed.Usage
 	peerCounters                 []ByteCounters
-	// replicaCopyBytes counts what the replicas receive from the origin.
+	// replicaCopyBytes counts the traffic among the origin and the replicas.
 	replicaCopyBytes int64
 }
 
@@ -79,12 +80,9 @@ func (r *run) takeSnapshot(ctx context.Context) (current snapshot, err error) {
 	if err != nil {
 		return current, err
 	}
-	for _, replica := range r.cluster.Replicas {
-		byteCount, err := replica.Host.ReadCountedBytes(ctx)
-		if err != nil {
-			return current, err
-		}
-		current.replicaCopyBytes += byteCount
+	current.replicaCopyBytes, err = r.readCopyBytes(ctx)
+	if err != nil {
+		return current, err
 	}
 	current.originUsage = readUsage(r.cluster.Origin.Process())
 	for _, tracker := range r.cluster.Trackers {
@@ -108,4 +106,37 @@ func readUsage(process *testbed.Process) (usage testbed.Usage) {
 		usage, _ = process.ReadUsage()
 	}
 	return usage
+}
+
+// listCopyHosts returns the hosts of the origin and the replicas, or nil without replicas.
+func (e *environment) listCopyHosts() (hosts []*testbed.Host) {
+	for _, replica := range e.cluster.Replicas {
+		hosts = append(hosts, replica.Host)
+	}
+	if len(hosts) == 0 {
+		return nil
+	}
+	return append(hosts, e.cluster.Origin.Host)
+}
+
+// startCountingCopies counts the frames among the origin and the replicas. A replica
+// whose copy the origin has not finished gets the rest from another replica.
+func (e *environment) startCountingCopies(ctx context.Context) (err error) {
+	hosts := e.listCopyHosts()
+	for hostIndex, host := range hosts {
+		senders := slices.Delete(slices.Clone(hosts), hostIndex, hostIndex+1)
+		err = errors.Join(err, host.StartCountingFrom(ctx, senders...))
+	}
+	return err
+}
+
+func (e *environment) readCopyBytes(ctx context.Context) (totalBytes int64, err error) {
+	for _, host := range e.listCopyHosts() {
+		byteCount, err := host.ReadCountedBytes(ctx)
+		if err != nil {
+			return 0, err
+		}
+		totalBytes += byteCount
+	}
+	return totalBytes, nil
 }

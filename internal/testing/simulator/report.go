@@ -125,7 +125,7 @@ func (r *Result) FormatSummary(trace *workload.Trace, targets workload.Targets) 
 	return text.String()
 }
 
-// FormatDetails returns the accounting of the run of trace, and the upgrades around the 99th percentile.
+// FormatDetails returns the accounting of the run of trace, its slowest upgrades, and those around the p99.
 func (r *Result) FormatDetails(trace *workload.Trace) string {
 	var text strings.Builder
 	text.WriteString(trace.FormatShape())
@@ -139,7 +139,9 @@ func (r *Result) FormatDetails(trace *workload.Trace) string {
 		r.FailureCount, r.BanCount, r.computePercentile(50, selectRefresh), r.computePercentile(99, selectRefresh))
 	holders := trace.MapHolders()
 	firstIndex := max(len(r.Upgrades)/100-slowestUpgradeCount/2, 0)
-	for _, upgrade := range r.Upgrades[firstIndex:][:min(slowestUpgradeCount, len(r.Upgrades))] {
+	slowest := r.Upgrades[:min(slowestUpgradeCount/2, firstIndex)]
+	nearP99 := r.Upgrades[firstIndex:][:min(slowestUpgradeCount, len(r.Upgrades))]
+	for _, upgrade := range slices.Concat(slowest, nearP99) {
 		text.WriteString(upgrade.formatLine(trace, len(holders[upgrade.LastFile])))
 	}
 	return text.String()

@@ -8,12 +8,12 @@ import (
 
 const ethernetHeaderSize = 14
 
-// StartCountingFrom makes the host count the frames that it receives from sender. It may be called once.
-func (h *Host) StartCountingFrom(ctx context.Context, sender *Host) error {
+// StartCountingFrom makes the host count the frames that it receives from senders. It may be called once.
+func (h *Host) StartCountingFrom(ctx context.Context, senders ...*Host) error {
 	return h.ApplyFirewall(ctx, fmt.Sprintf(`table ip counting {
 		counter received {}
 		chain input { type filter hook input priority 0; ip saddr %s counter name received; }
-	}`, sender.Address))
+	}`, formatAddressSet(senders)))
 }
 
 // ReadCountedBytes returns the size of the frames since [Host.StartCountingFrom].
