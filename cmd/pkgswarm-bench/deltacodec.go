@@ -86,7 +86,8 @@ func newDeltaCodecCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(4),
 		RunE: func(step *cobra.Command, arguments []string) error {
-			return deltabench.RunStep(step.Context(), arguments[0], arguments[1], arguments[2], arguments[3])
+			usage, err := deltabench.RunStep(step.Context(), arguments[0], arguments[1], arguments[2], arguments[3])
+			return errors.Join(err, json.NewEncoder(step.OutOrStdout()).Encode(usage))
 		},
 	})
 	return command

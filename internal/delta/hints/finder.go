@@ -17,10 +17,15 @@ const (
 	batchSize     = 32
 	lookaheadSize = 1024
 
-	// A link is (position+1)<<tagBits of the previous key with the same hash. Its low bits are zero if further bits
-	// of the two hashes agree, which almost always means that the keys are equal.
+	// A head is (position+1)<<tagBits of the last key with a hash, plus further bits of that hash. If those agree too,
+	// the keys are almost always equal.
 	tagBits = 6
 	tagMask = 1<<tagBits - 1
+	// A link has the distance to the previous key with the same hash, minus 1 and at most linkDistanceMask, and
+	// collisionFlag if their tags differ.
+	linkSize         = 3
+	collisionFlag    = 1 << maxWindowBits
+	linkDistanceMask = collisionFlag - 1
 
 	// niceLength is the length at which xz's default preset takes a match without looking further.
 	niceLength = 64
@@ -48,8 +53,9 @@ type finder struct {
 	nearLinks [lookaheadSize][2]uint16
 
 	heads [2][]uint32
-	// links is a ring buffer with one link per position and table.
-	links [][2]uint32
+	// links is a ring buffer with one link per position and table, and a spare byte. linkMask selects a position in it.
+	links    []byte
+	linkMask int
 
 	// hashes and nearHashes belong to the next batch, whose heads are being prefetched.
 	hashes     [2][batchSize]uint32
@@ -66,7 +72,7 @@ func countHeads(table, windowBits int) int { return 1 << (windowBits - 3 + 2*tab
 
 func (f *finder) allocate(memory *arena.Arena, maxBlockSize int) {
 	windowBits := countWindowBits(maxBlockSize)
-	f.links = arena.Allocate[[2]uint32](memory, 1<<windowBits)
+	f.links = arena.Allocate[byte](memory, 2*linkSize<<windowBits+1)
 	for table := range f.heads {
 		f.heads[table] = arena.Allocate[uint32](memory, countHeads(table, windowBits))
 	}
@@ -75,10 +81,10 @@ func (f *finder) allocate(memory *arena.Arena, maxBlockSize int) {
 func (f *finder) startBlock(plain []byte, dictionarySize int) {
 	windowBits := countWindowBits(min(len(plain), dictionarySize))
 	f.plain, f.insertedCount = plain, 0
-	f.links = f.links[:1<<windowBits]
+	f.linkMask = 1<<windowBits - 1
 	f.maxDistance = dictionarySize
-	if len(plain) > len(f.links) {
-		f.maxDistance = min(dictionarySize, len(f.links)-lookaheadSize)
+	if len(plain) > 1<<windowBits {
+		f.maxDistance = min(dictionarySize, 1<<windowBits-lookaheadSize)
 	}
 	clear(f.heads2[:])
 	clear(f.heads3[:])
@@ -127,22 +133,29 @@ func (f *finder) insertBatch() {
 		nearLinks[index][0], nearLinks[index][1] = *head2, *head3
 		*head2, *head3 = uint16(start+index), uint16(start+index)
 	}
-	plain, links := f.plain, (*[batchSize][2]uint32)(f.links[start&(len(f.links)-1):])
-	for table, heads := range &f.heads {
-		entry := uint32(start) << tagBits
-		for index, hash := range &f.hashes[table] {
-			head, tag := &heads[hash>>tagBits], hash&tagMask
-			link := *head ^ tag
-			entry += 1 << tagBits
-			links[index][table], *head = link, entry|tag
-			if link&tagMask != 0 {
-				link = entry // No search reads the source of a collision.
-			}
-			f.addresses[index] = arena.Locate(plain, link>>tagBits)
-		}
-		arena.Prefetch(f.addresses[:batchSize])
+	plain, shortHeads, longHeads := f.plain, f.heads[shortTable], f.heads[longTable]
+	links := (*[2 * linkSize * batchSize]byte)(f.links[start&f.linkMask*2*linkSize:])
+	for index := range batchSize {
+		position := uint32(start + index)
+		shortLink, shortSource := insertKey(shortHeads, f.hashes[shortTable][index], position)
+		longLink, longSource := insertKey(longHeads, f.hashes[longTable][index], position)
+		binary.LittleEndian.PutUint32(links[2*linkSize*index:], shortLink|longLink<<24)
+		binary.LittleEndian.PutUint16(links[2*linkSize*index+4:], uint16(longLink>>8))
+		f.addresses[2*index], f.addresses[2*index+1] = arena.Locate(plain, shortSource), arena.Locate(plain, longSource)
 	}
+	arena.Prefetch(f.addresses[:2*batchSize])
 	f.hashBatch(f.insertedCount)
+}
+
+// insertKey makes position the head of hash. It returns the link, and the position that a search will read.
+func insertKey(heads []uint32, hash, position uint32) (link, source uint32) {
+	head := &heads[hash>>tagBits]
+	previous := *head
+	*head = (position+1)<<tagBits | hash&tagMask
+	// collisionMask is all ones if the tags differ. No search reads the source of a collision.
+	collisionMask := uint32(-int32((previous^hash)&tagMask) >> 31)
+	distance := position - previous>>tagBits
+	return min(distance, linkDistanceMask) | collisionMask&collisionFlag, position - distance&^collisionMask
 }
 
 func (f *finder) insertAhead(position int) {
@@ -151,13 +164,15 @@ func (f *finder) insertAhead(position int) {
 	}
 }
 
+// loadLink returns a link in the lowest three bytes.
 func (f *finder) loadLink(table, position int) uint32 {
-	return f.links[position&(len(f.links)-1)][table&1]
+	offset := (position&f.linkMask*2 + table) * linkSize
+	return binary.LittleEndian.Uint32(f.links[offset : offset+4])
 }
 
-// followLink returns the previous position with the hash of the key at position, or -1.
+// followLink returns the previous position with the hash of the key at position, or one outside the window.
 func (f *finder) followLink(table, position int) int {
-	return int(f.loadLink(table, position)>>tagBits) - 1
+	return position - 1 - int(f.loadLink(table, position)&linkDistanceMask)
 }
 
 // appendMatches appends matches at position that are longer than bestLength, in increasing length up to limit. It
@@ -191,7 +206,7 @@ func (f *finder) appendMatches(matches []candidate, position, limit, bestLength 
 			// A longer match also contains the key that ends one byte after the best match.
 			offset := max(bestLength+1-keySize, 0)
 			link := f.loadLink(table, position+offset)
-			if link&tagMask != 0 || !try(min(first, int(link>>tagBits)-1-offset)) {
+			if link&collisionFlag != 0 || !try(min(first, position-1-int(link&linkDistanceMask))) {
 				break
 			}
 		}
@@ -224,7 +239,7 @@ func (f *finder) findNearest(position, length int) uint32 {
 
 // isRepeated returns 1 if the table's key at position has occurred before, and otherwise 0.
 func (f *finder) isRepeated(table, position int) int {
-	return entropy.ToBit(f.loadLink(table, position)&tagMask == 0)
+	return entropy.ToBit(f.loadLink(table, position)&collisionFlag == 0)
 }
 
 // classify returns a context below 4 for the keys at position. It reads only links, which are in the cache.

@@ -21,10 +21,11 @@ const (
 	// searchBatchSize is below anchorBatchSize, because a search often jumps.
 	searchBatchSize = 32
 
-	// An anchor is a position whose short key has a hash below shortAnchorLimit. Some also have a long key.
-	shortAnchorLimit = math.MaxUint64 / 3
-	longAnchorLimit  = shortAnchorLimit / 2
-	bytesPerBucket   = 9
+	// One in anchorSpacing positions is an anchor. Each has a short key, and half of them a long one too.
+	anchorSpacing  = 3
+	bytesPerBucket = 9
+	// maxBucketCount bounds the table at 768 MiB. A larger base has sparser anchors.
+	maxBucketCount = 24 << 20
 
 	// A new alignment must match minGain more bytes than the current one, up to lookaheadSize after the exact match.
 	minGain       = 14
@@ -50,6 +51,8 @@ type probe struct {
 type Index struct {
 	base    []byte
 	buckets []bucket
+	// An anchor is a position whose short key has a hash below anchorLimit.
+	anchorLimit uint64
 }
 
 // probeList holds the probes of one batch.
@@ -70,7 +73,7 @@ func (x *Index) listProbes(list *probeList, data []byte, start, count int) []pro
 	anchorCount := 0
 	for offset := range min(count, len(data)-longKeySize+1-start) {
 		list.anchors[uint8(anchorCount)] = uint16(offset)
-		anchorCount += entropy.ToBit(hashWord(data[start+offset:start+offset+shortKeySize]) < shortAnchorLimit)
+		anchorCount += entropy.ToBit(hashWord(data[start+offset:start+offset+shortKeySize]) < x.anchorLimit)
 	}
 	probes := list.probes[:0]
 	appendProbe := func(position int, hash uint64) {
@@ -84,7 +87,7 @@ func (x *Index) listProbes(list *probeList, data []byte, start, count int) []pro
 		key := data[position : position+longKeySize]
 		hash := hashWord(key)
 		appendProbe(position, hash)
-		if hash < longAnchorLimit {
+		if hash < x.anchorLimit/2 {
 			appendProbe(position, hash+bits.RotateLeft64(hashWord(key[8:]), 17)+
 				bits.RotateLeft64(hashWord(key[16:]), 34)+bits.RotateLeft64(hashWord(key[24:]), 51))
 		}
@@ -95,7 +98,10 @@ func (x *Index) listProbes(list *probeList, data []byte, start, count int) []pro
 
 // NewIndex indexes base, which must be smaller than 1 GiB. The index is valid until memory is freed.
 func NewIndex(memory *arena.Arena, base []byte) *Index {
-	x := &Index{base, arena.Allocate[bucket](memory, len(base)/bytesPerBucket+1)}
+	idealCount := len(base)/bytesPerBucket + 1
+	bucketCount := min(idealCount, maxBucketCount)
+	anchorLimit := math.MaxUint64 / anchorSpacing / uint64(idealCount) * uint64(bucketCount)
+	x := &Index{base, arena.Allocate[bucket](memory, bucketCount), anchorLimit}
 	var list probeList
 	for start := 0; start < len(base); start += anchorBatchSize {
 		for _, next := range x.listProbes(&list, base, start, anchorBatchSize) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +14,9 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/delta"
@@ -34,13 +37,14 @@ const (
 // MeasureConfig configures [MeasurePairs].
 type MeasureConfig struct {
 	Directory string
-	// StepCommand is a command that passes the arguments appended to it to [RunStep].
+	// StepCommand is a command that passes the arguments appended to it to [RunStep], and prints its result.
 	StepCommand  []string
 	WorkerCount  int
 	ComparesZstd bool
 }
 
-// Usage is the cost of a step, including the start of its process.
+// Usage is the cost of a step. CPUSeconds of the codec excludes the start of the process, because a worker outlives a
+// package.
 type Usage struct {
 	CPUSeconds   float64 `json:"cpu_seconds"`
 	PeakRSSBytes int64   `json:"peak_rss_bytes"`
@@ -92,10 +96,15 @@ func (r *Result) measurePair(ctx context.Context, config MeasureConfig, pair Pai
 	defer os.RemoveAll(scratch)
 	oldPath, newPath := filepath.Join(config.Directory, pair.Old.Path), filepath.Join(config.Directory, pair.New.Path)
 	deltaPath, root := filepath.Join(scratch, "delta"), filepath.Join(scratch, "root")
-	runStep := func(step, basePath, target string) (err error) {
-		r.Steps[step], err = runScript(ctx, `exec "$@"`,
-			append(slices.Clip(config.StepCommand), step, basePath, target, deltaPath)...)
-		return err
+	runStep := func(step, basePath, target string) error {
+		arguments := append(slices.Clip(config.StepCommand), step, basePath, target, deltaPath)
+		output, err := exec.CommandContext(ctx, arguments[0], arguments[1:]...).CombinedOutput()
+		var usage Usage
+		if err := errors.Join(err, json.Unmarshal(output, &usage)); err != nil {
+			return fmt.Errorf("run %q: %w: %s", arguments, err, output)
+		}
+		r.Steps[step] = usage
+		return nil
 	}
 	if err := runStep(stepGenerate, oldPath, newPath); err != nil {
 		return err
@@ -210,7 +219,25 @@ func (o *openFiles) closeAll() {
 
 // RunStep performs one step of [MeasurePairs] in the calling process. target is the path of the new package for
 // a generation, and the expected SHA-256 hash for a rebuild. The delta of an unsupported package is empty.
-func RunStep(ctx context.Context, step, basePath, target, deltaPath string) error {
+func RunStep(ctx context.Context, step, basePath, target, deltaPath string) (Usage, error) {
+	before, beforeErr := readUsage()
+	stepErr := performStep(ctx, step, basePath, target, deltaPath)
+	after, afterErr := readUsage()
+	return Usage{after.CPUSeconds - before.CPUSeconds, after.PeakRSSBytes}, errors.Join(beforeErr, stepErr, afterErr)
+}
+
+// readUsage takes the peak from /proc, because that of getrusage(2) includes the parent's memory before the exec.
+func readUsage() (Usage, error) {
+	var usage syscall.Rusage
+	process, err := procfs.Self()
+	if err := errors.Join(err, syscall.Getrusage(syscall.RUSAGE_SELF, &usage)); err != nil {
+		return Usage{}, err
+	}
+	status, err := process.NewStatus()
+	return Usage{time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(), int64(status.VmHWM)}, err
+}
+
+func performStep(ctx context.Context, step, basePath, target, deltaPath string) error {
 	var files openFiles
 	defer files.closeAll()
 	switch step {
