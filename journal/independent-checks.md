@@ -39,3 +39,22 @@ The replicas guide lacked a wait for the origin. `doctor` on a stopped origin ad
 
 A program compared the returned conditions and the number of assertions of the scripts at f16bded and 13696d09, and the model read every differing condition
 and 15 random scripts. Each inverted condition is the exact negation. Eight differ otherwise; they are stricter, or follow a changed promise.
+
+## Plain packages, late deltas and prefetch
+
+A second check of the same kind found six more bugs, which are fixed, and one known issue.
+
+| Tried | Result |
+|---|---|
+| A mirror, another repository and a `file:` source without the list, with the peer and the origin up and down. | [The update failed](bugs/missing-plain-list-fails-update.md). |
+| aptitude, unattended-upgrades, nala and python-apt on both apts, with an empty cache and after a stopped installation of plain packages. | All 24 runs got published files. |
+| After a stopped installation: `--download-only`, `download`, `--no-download`, `apt disable`. A mirror list, compressed lists, seccomp, `umask`, edited and deleted base files. | [`apt disable` left the files](bugs/disable-leaves-plain-packages.md). `--no-download` fails, which is a known issue. |
+| While the method wrote a plain package of 150 MB: the peer killed or paused, apt killed or interrupted, and the cache shrunk. A worker killed. | Each upgrade or its repetition succeeded with right files. |
+| dpkg failing or killed in `prerm` and `postrm`, and then no network. | [The repair failed](bugs/interrupted-dpkg-loses-plain-package.md), and [apt never ended](bugs/failing-rebuild-repeats-offline.md). |
+| reprepro with a symbolic link as the suite, two components, two architectures and a snapshot. 11 real Debian pairs and a `Multi-Arch: same` library; names with an epoch, `+` and `~`. | All 13 were plain, and 6,380 files equalled stock apt's. [The snapshot got lists](bugs/plain-lists-in-nested-suite.md). |
+| Pending deltas through four publishes, with the origin killed, restored twice, rotated with `--stolen`, or beside two replicas. Peers and exports of both releases; trackers of f16bded. | Every file was right, every export followed, and no node reported a conflict. [Old trackers delayed downloads](bugs/previous-tracker-delays-download.md). |
+| Builds that never end, a publish every 10 s, a restarted peer, and a withdrawn target and base. | The prefetch ended by 121 s. An awaited download of a waiting package took 0.06 s. |
+| Paused trackers. | The first request for a file took 6 s, also with deltas off and on a peer of f16bded. |
+| A package upgrade from f16bded, then a hold, its removal, `apt disable` and `apt enable`. | The prefetch equalled apt's downloads, and stopped while apt was disabled. With the source commented out it continues, as documented. |
+
+Not tried beyond the existing scenarios: wrong lists and deltas, aptly, apt-ftparchive, phasing and pins. Processes were killed, but no disk lost power.

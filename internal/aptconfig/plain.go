@@ -1,9 +1,12 @@
 package aptconfig
 
 import (
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 const (
@@ -42,6 +45,19 @@ func (c Configuration) AllowsPlainPackages() bool {
 		!c.IsDownloadCommand() &&
 		c.Lookup(plainListKey+"::MetaKey") != "" && !isFalse(plainListKey+"::DefaultEnabled") &&
 		(c.Lookup(keepKey) == "" || isFalse(keepKey)) && filepath.Clean(c.ArchivesDirectory()) == defaultCache
+}
+
+// removePlainPackages runs the hook that deletes the plain packages, unless apt has locked its cache: that apt may
+// still pass them to dpkg. A failure leaves them to "apt clean".
+func (s System) removePlainPackages() {
+	lockFile, err := os.OpenFile(s.resolvePath(cacheDirectory, "archives", "lock"), os.O_RDWR, 0)
+	if err != nil {
+		return
+	}
+	defer lockFile.Close()
+	if syscall.FcntlFlock(lockFile.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}) == nil {
+		_ = exec.Command(s.resolvePath(launcherDirectory, cleanupHookName)).Run()
+	}
 }
 
 // FormatListPrefix returns the start of the names that apt gives to the lists of a source's suite.

@@ -139,6 +139,7 @@ func (c Configuration) LocateScripts() string { return System{Root: c.Lookup("Di
 // Disable removes what [System.Enable] wrote. It is idempotent, and returns the
 // paths of the sources files that it restored.
 func (s System) Disable() (restoredPaths []string, err error) {
+	s.removePlainPackages()
 	if err := removeInOrder(s.resolvePath(settingsPath), s.resolvePath(launcherDirectory)); err != nil {
 		return nil, err
 	}

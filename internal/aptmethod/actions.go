@@ -5,24 +5,23 @@ import (
 	"time"
 
 	"pkgswarm/internal/aptmethod/child"
-	"pkgswarm/internal/aptmethod/plain"
 	"pkgswarm/internal/format/aptprotocol"
 )
 
 // startDownload makes the first request for d.
 func (m *method) startDownload(d *download) {
 	m.withdrawals.Start(d.describeFile())
-	plain.RemoveRecord(d.outputPath())
 	switch {
+	case m.restorePlainFile(d):
+		go m.reportDone(d)
 	case d.isAtServer():
 		// The time of apt's list says nothing about the version with the expected hash.
 		d.state, d.acquire = stateAtServer, d.acquire.ReplaceHeader("Last-Modified", "")
 		m.requestFromChild(d)
 	case !m.usesHTTP():
 		m.applyEvent(d, eventMissing)
-	case !d.hasExpectedHash() && plain.IsListURI(d.uri()):
-		// Without a release file, apt tries every optional index. No signature would cover this one.
-		m.sendToApt(d, newFailure(d.uri(), "no release file lists this index"))
+	case m.isUselessPlainList(d):
+		m.sendToApt(d, newFailure(d.uri(), "pkgswarm does not use this index"))
 	case m.deliverSignature(d):
 	case d.Path != "" && d.isReleaseFile():
 		m.startRelease(d)
@@ -186,6 +185,9 @@ func (m *method) refuseHeld(d *download, contentPath string) bool {
 
 // sendToApt sends message, which is about d, under the URI that apt knows.
 func (m *method) sendToApt(d *download, message child.Message) {
+	if d.isPlainList() {
+		message = d.maskListFailure(message)
+	}
 	if message.LookupValue("URI") != d.aptURI {
 		message = message.ReplaceHeader("URI", d.aptURI)
 	}

@@ -3,7 +3,7 @@
 
 Trigger: the archive signs a list with other hashes. With --other-repository, only another signed repository has the
 right list. With --unsigned, the source is trusted=yes and has no signature. With --stale, apt's directory has a list that the
-release file no longer has. With --modified, the list changes after the signature, and the update must fail.
+release file no longer has. With --modified, the list changes after the signature, and apt must not store it.
 Expected: dpkg gets the published files. The control has the archive's right list, and dpkg gets plain ones.
 """
 # variants: --other-repository --unsigned --stale --modified
@@ -46,7 +46,7 @@ def check_promise():
                 site.cluster.origin.stop_process()
                 (site.mirror.directory / f"{LIST_PATH}.gz").unlink()
                 (site.mirror.directory / LIST_PATH).write_text(replace_hashes((site.mirror.directory / LIST_PATH).read_text()))
-                script = "mv /var/lib/apt/lists/*Plain-Hashes /tmp; ! apt-get update && ! ls /var/lib/apt/lists/*Plain-Hashes"
+                script = "mv /var/lib/apt/lists/*Plain-Hashes /tmp; apt-get update && [ ! -s /var/lib/apt/lists/*Plain-Hashes ]"
         for machine, _ in machines:
             machine.require_success(script)
         expected_forms = ["plain" if IS_CONTROL else "published"] * 2

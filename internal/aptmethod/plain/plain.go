@@ -19,6 +19,10 @@ import (
 	"pkgswarm/internal/format/plainlist"
 )
 
+// linkSuffix follows a package's name in the second link to its plain form. The next run of apt deletes the first,
+// because of its size. If dpkg was interrupted, the base of the delta may be gone by then.
+const linkSuffix = ".plain"
+
 // listSuffixPattern matches what follows the component in the name of one of apt's lists.
 var listSuffixPattern = regexp.MustCompile(`^binary-[a-z0-9-]+_` + aptconfig.PlainListName + `$`)
 
@@ -95,21 +99,24 @@ func (l *Lists) readLists(suitePrefix, componentPrefix string) (lists [][]byte) 
 	return lists
 }
 
-// IsListURI reports whether uri names a Plain-Hashes index, in any compression.
-func IsListURI(uri string) bool {
-	return path.Base(debian.TrimCompression(uri)) == aptconfig.PlainListName
+// IsListPath reports whether outputPath is apt's name for a Plain-Hashes index, in any compression.
+func IsListPath(outputPath string) bool {
+	return strings.HasSuffix(debian.TrimCompression(outputPath), "_"+aptconfig.PlainListName)
 }
 
-// SaveFile calls writeVerified with a temporary path, and then moves that file to outputPath, where apt's own method
+// SaveFile calls writeVerified with another path, and then links that file to outputPath, where apt's own method
 // would resume a part of it as the published file. It first writes the record that apt's hooks read.
-func SaveFile(outputPath, publishedHash string, writeVerified func(temporaryPath string) error) error {
-	temporaryPath := outputPath + ".plain"
+func SaveFile(outputPath, publishedHash string, writeVerified func(linkPath string) error) error {
+	linkPath := outputPath + linkSuffix
 	err := os.WriteFile(outputPath+aptconfig.PlainRecordSuffix, []byte(publishedHash+"\n"), 0o644)
 	if err == nil {
-		err = writeVerified(temporaryPath)
+		err = writeVerified(linkPath)
 	}
 	if err == nil {
-		err = os.Rename(temporaryPath, outputPath)
+		os.Remove(outputPath)
+		if os.Link(linkPath, outputPath) != nil {
+			err = os.Rename(linkPath, outputPath) // The file system has no hard links.
+		}
 	}
 	if err != nil {
 		RemoveRecord(outputPath)
@@ -117,10 +124,13 @@ func SaveFile(outputPath, publishedHash string, writeVerified func(temporaryPath
 	return err
 }
 
+// OpenSavedFile opens the unverified file that an earlier [SaveFile] for outputPath has left.
+func OpenSavedFile(outputPath string) (*os.File, error) { return os.Open(outputPath + linkSuffix) }
+
 // RemoveRecord deletes what an earlier [SaveFile] for outputPath has left. apt requests the package again only
 // after it has deleted the plain form.
 func RemoveRecord(outputPath string) {
 	if os.Remove(outputPath+aptconfig.PlainRecordSuffix) == nil {
-		os.Remove(outputPath + ".plain")
+		os.Remove(outputPath + linkSuffix)
 	}
 }

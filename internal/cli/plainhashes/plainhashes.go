@@ -118,7 +118,7 @@ func readIndexes(suiteDirectory string) (indexes []packagesIndex, _ error) {
 		switch {
 		case err != nil || !entry.IsDir():
 			return err
-		case entry.Name() == "debian-installer":
+		case entry.Name() == "debian-installer" || isNestedSuite(suite, directory):
 			return fs.SkipDir
 		case !strings.HasPrefix(entry.Name(), "binary-"):
 			return nil
@@ -141,6 +141,16 @@ func readIndexes(suiteDirectory string) (indexes []packagesIndex, _ error) {
 		return nil, fmt.Errorf("read the suite %s: %w", suiteDirectory, err)
 	}
 	return indexes, nil
+}
+
+// isNestedSuite reports whether directory is another suite, such as a snapshot of reprepro. The directory of a
+// component or an architecture may have a Release file too, but no components.
+func isNestedSuite(suite fs.FS, directory string) bool {
+	if _, err := fs.Stat(suite, directory+"/Release"); err != nil || directory == "." {
+		return false
+	}
+	indexDirectories, _ := fs.Glob(suite, directory+"/*/binary-*")
+	return len(indexDirectories) > 0
 }
 
 // readPackages omits the packages without a SHA-256 hash, by which the method could find them.

@@ -159,3 +159,15 @@ func TestOnlyOldListsAreDeletedFromByHash(t *testing.T) {
 		t.Errorf("by-hash files: expected %d, actual %d", retainedByHashCount+1, len(entries))
 	}
 }
+
+func TestNestedSuiteGetsNoList(t *testing.T) {
+	published, _ := buildPackage(t, 1)
+	s := newSuite(t, published)
+	for _, directory := range []string{"main", "main/binary-amd64", "snapshots/one"} {
+		s.writeFile(directory+"/Release", nil)
+	}
+	s.writeFile("snapshots/one/main/binary-amd64/Packages", nil)
+	if actual := s.writeLists().ListPaths; len(actual) != 1 || actual[0] != listPath {
+		t.Errorf("lists: expected only %s, actual %v", listPath, actual)
+	}
+}

@@ -51,12 +51,14 @@ func (a *Archive) cancelWithoutSources(
 	firstCheck, endFirstCheck := context.WithCancel(ctx)
 	go func() {
 		defer endFirstCheck()
+		// A rebuild is no source: after ErrInterrupted the method repeats its request, and so a failing rebuild.
+		hadSource := false
 		for interval := timeout; ctx.Err() == nil; interval = sourceRecheckFactor * timeout {
 			nextCheckTime := time.Now().Add(interval)
 			initialProgress := a.CountRebuildProgress(contentHash)
 			// A rebuild that has its delta advances without data.
 			err := a.checkSources(ctx, interval)
-			if errors.Is(err, gateway.ErrOffline) && firstCheck.Err() != nil {
+			if hadSource = hadSource || err == nil; hadSource && errors.Is(err, gateway.ErrOffline) {
 				err = gateway.ErrInterrupted
 			}
 			if err != nil && a.CountRebuildProgress(contentHash) <= initialProgress {

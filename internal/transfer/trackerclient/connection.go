@@ -35,6 +35,8 @@ type connection struct {
 	// selector is the subject of the rendezvous hash that ranks the trackers.
 	selector uint64
 	pongs    chan struct{}
+	// protocolVersion is the tracker's.
+	protocolVersion uint32
 
 	// Client.mutex guards the fields below.
 	pingCount, pongCount uint64

@@ -85,6 +85,7 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 	if err := conn.stream.Receive(&conn.firstMessage, trackerwire.MaxServerMessageSize); err != nil {
 		return nil, err
 	}
+	conn.protocolVersion = conn.firstMessage.ProtocolVersion
 	self, err := trackerwire.DecodeContact(conn.firstMessage.Self)
 	if err != nil {
 		conn.stream.Close()

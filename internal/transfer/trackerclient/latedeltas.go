@@ -2,16 +2,19 @@ package trackerclient
 
 import (
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire"
 	"pkgswarm/internal/format/wire/trackerpb"
 )
 
 // QueryLateDeltas replaces the pending deltas whose results [Config.OnLateDeltas] receives from the current
-// connection. ids has at most trackerwire.MaxLateDeltaCount elements. It returns false if there is no connection.
+// connection. ids has at most trackerwire.MaxLateDeltaCount elements. It returns false if no answer will come.
 func (c *Client) QueryLateDeltas(ids []index.DeltaID, serial uint64) bool {
 	query := &trackerpb.LateDeltaQuery{Serial: serial}
 	for _, id := range ids {
 		query.Ids = append(query.Ids, uint64(id))
 	}
 	c.sendMessage(&trackerpb.ClientMessage{LateDeltaQuery: query}, 0)
-	return c.Status().Connected
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.status.Connected && c.current != nil && c.current.protocolVersion != wire.VersionUnspecified
 }
