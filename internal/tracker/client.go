@@ -130,32 +130,41 @@ func computeCost(message *trackerpb.ClientMessage) int {
 
 func (s *server) registerClient(c *client, profile sourcetable.Profile) {
 	self := trackerwire.EncodeContact(discovery.Contact{ID: c.id, Address: profile.Address})
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if previous := s.clients[c.id]; previous != nil {
+	mutex := s.findRegistrationMutex(c.id)
+	mutex.Lock()
+	defer mutex.Unlock()
+	if previous := s.clients.Load(c.id); previous != nil {
 		previous.stream.Close()
+	} else {
+		s.clientCount.Add(1)
 	}
-	s.clients[c.id] = c
-	s.clientCount.Store(uint32(len(s.clients)))
 	s.table.AddPeer(c.id, profile)
+	// The first message is queued before any other goroutine can find c. A state may be released meanwhile.
 	s.sendWithState(c, &trackerpb.ServerMessage{Self: self})
+	s.clients.Swap(c.id, c)
+	s.sendWithState(c, nil)
 }
 
 func (s *server) unregisterClient(c *client) {
-	s.updateTable(c, func() {
-		delete(s.clients, c.id)
-		s.clientCount.Store(uint32(len(s.clients)))
+	s.runIfRegistered(c, func() {
+		s.clients.CompareAndDelete(c.id, c)
+		s.clientCount.Add(-1)
 		s.table.RemovePeer(c.id)
 	})
 }
 
-// updateTable calls update with s.mutex held, unless a newer connection of the same peer has replaced c.
-func (s *server) updateTable(c *client, update func()) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.clients[c.id] == c {
-		update()
+// runIfRegistered calls action with the registration of c locked, unless a newer connection has replaced c.
+func (s *server) runIfRegistered(c *client, action func()) {
+	mutex := s.findRegistrationMutex(c.id)
+	mutex.Lock()
+	defer mutex.Unlock()
+	if s.clients.Load(c.id) == c {
+		action()
 	}
+}
+
+func (s *server) findRegistrationMutex(id discovery.PeerID) *sync.Mutex {
+	return &s.registrationMutexes[id%discovery.PeerID(len(s.registrationMutexes))]
 }
 
 func (c *client) applyReport(report *trackerpb.Report) error {
@@ -178,17 +187,33 @@ func (s *server) handleClientMessage(ctx context.Context, c *client, message *tr
 	if err != nil {
 		return err
 	}
+	if announce.IsBackground && len(announce.Requests) > 0 && s.admission.isBusy() {
+		announce.Requests = nil
+		s.admission.shedCount.Add(1)
+		c.stream.Send(trackerwire.EncodeReply(discovery.Reply{RetryAfter: s.admission.reserveRetryDelay()}), 0)
+	}
 	if len(announce.Requests)+len(announce.Completed)+len(announce.Removed)+len(message.ConnectTargets) > 0 ||
-		announce.Wait != nil {
-		job := tableJob{
-			client: c, announce: announce, connectTargets: message.ConnectTargets, done: make(chan struct{}),
-		}
-		if err := s.submitJob(ctx, job); err != nil {
+		announce.Wait != nil || announce.UploadRate > 0 {
+		if err := s.applyAnnounce(ctx, c, announce, message.ConnectTargets); err != nil {
 			return err
 		}
 	}
 	if message.Ping {
 		s.answerPing(ctx, c)
 	}
+	return nil
+}
+
+func (s *server) applyAnnounce(ctx context.Context, c *client, announce discovery.Announce, targets []uint64) error {
+	if err := s.admission.acquireSlot(ctx, func() { c.stream.Send(&trackerpb.ServerMessage{}, 0) }); err != nil {
+		return err
+	}
+	defer s.admission.releaseSlot()
+	s.runIfRegistered(c, func() {
+		for _, target := range targets {
+			s.table.RelayConnectRequest(c.id, discovery.PeerID(target))
+		}
+		s.table.Announce(c.id, announce)
+	})
 	return nil
 }

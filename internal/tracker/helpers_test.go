@@ -203,7 +203,11 @@ func startPeerWithTrackers(
 	config.Generation = func() uint64 { return 1 }
 	config.HeldKeys = func() iter.Seq[index.BlobKey] { return slices.Values(heldKeys) }
 	config.OnState = func(encoded []byte) { p.states <- encoded }
-	config.OnReply = func(reply discovery.Reply) { p.replies <- reply }
+	config.OnReply = func(reply discovery.Reply) {
+		if reply.SwarmSize == 0 {
+			p.replies <- reply
+		}
+	}
 	config.OnConnect = func(self discovery.Contact) { p.connects <- self }
 	config.OnDisconnect = func() { p.disconnects <- struct{}{} }
 	config.OnConnectRequest = func(from discovery.Contact) { p.connectRequests <- from }

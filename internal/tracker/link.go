@@ -12,21 +12,24 @@ import (
 	"pkgswarm/internal/format/trackerwire"
 	"pkgswarm/internal/format/wire/trackerpb"
 	"pkgswarm/internal/network/transport"
-	"pkgswarm/internal/tracker/sourcetable"
 )
 
 const (
 	// maxLinkQueueSize holds the snapshot that a new link starts with.
 	maxLinkQueueSize   = 256 << 20
 	maxLinkMessageSize = 256 << 10
-	updateQueueLength  = 4096
 	linkDialTimeout    = 3 * time.Second
 	// The pause between dials doubles from minRedialInterval to maxRedialInterval.
-	minRedialInterval = 20 * time.Millisecond
-	maxRedialInterval = time.Second
-	// updateDelay batches the updates for which no peer waits.
-	updateDelay = 10 * time.Millisecond
+	minRedialInterval  = 20 * time.Millisecond
+	maxRedialInterval  = time.Second
+	linkReadBufferSize = 16 << 10
 )
+
+// link is a connection to another tracker. done is closed once the table has forgotten it.
+type link struct {
+	stream *trackerwire.Stream
+	done   chan struct{}
+}
 
 // maintainLinks keeps a link to every tracker in the roster until ctx is canceled. The lower ID dials.
 func (s *server) maintainLinks(ctx context.Context) {
@@ -55,11 +58,9 @@ func (s *server) maintainLinks(ctx context.Context) {
 		case <-time.After(trackerwire.KeepaliveInterval):
 		}
 		// The response to a ping also makes the link of a removed tracker end.
-		s.mutex.Lock()
-		for _, stream := range s.links {
+		for stream := range s.links.Values() {
 			stream.Send(&trackerpb.LinkMessage{Ping: stream.ExpectResponse()}, 0)
 		}
-		s.mutex.Unlock()
 	}
 }
 
@@ -81,6 +82,7 @@ func (s *server) redialLink(ctx context.Context, tracker index.Tracker) {
 // serveLink exchanges updates on conn until it fails, and closes it. Only a key in the roster is served.
 func (s *server) serveLink(ctx context.Context, conn *transport.Conn) {
 	stream := trackerwire.NewStream(conn, maxLinkQueueSize)
+	stream.SetReadBufferSize(linkReadBufferSize)
 	defer stream.Close()
 	defer context.AfterFunc(ctx, stream.Close)()
 	tracker, isListed := s.findTracker(conn.RemoteKey())
@@ -88,32 +90,24 @@ func (s *server) serveLink(ctx context.Context, conn *transport.Conn) {
 	if !isListed || id == s.identity.ID() {
 		return
 	}
-	s.mutex.Lock()
-	if previous := s.links[id]; previous != nil {
-		previous.Close()
+	current := &link{stream, make(chan struct{})}
+	defer close(current.done)
+	defer s.newestLinks.CompareAndDelete(id, current)
+	if previous := s.newestLinks.Swap(id, current); previous != nil {
+		previous.stream.Close()
+		<-previous.done
 	}
-	s.links[id] = stream
+	s.links.Swap(id, stream)
+	defer s.links.CompareAndDelete(id, stream)
 	s.table.AddTracker(id, tracker.Region)
-	s.mutex.Unlock()
+	defer s.table.RemoveTracker(id)
 	s.logger.Info("linked to tracker", "tracker", tracker.Address)
-
 	if err := s.receiveUpdates(conn, stream); ctx.Err() == nil {
 		s.logger.Warn("link to tracker ended", "tracker", tracker.Address, "error", err)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.links[id] == stream {
-		delete(s.links, id)
-		s.table.RemoveTracker(id)
 	}
 }
 
 func (s *server) receiveUpdates(conn *transport.Conn, stream *trackerwire.Stream) error {
-	updates := make(chan sourcetable.Update, updateQueueLength)
-	var applier sync.WaitGroup
-	applier.Go(func() { s.applyUpdates(conn.RemoteID(), stream, updates) })
-	defer applier.Wait()
-	defer close(updates)
 	for {
 		message := &trackerpb.LinkMessage{}
 		if err := stream.Receive(message, maxLinkMessageSize); err != nil {
@@ -129,38 +123,6 @@ func (s *server) receiveUpdates(conn *transport.Conn, stream *trackerwire.Stream
 		if err != nil {
 			return err
 		}
-		updates <- update
-	}
-}
-
-// applyUpdates takes s.mutex once for all queued updates, so that batches of announces cannot starve a link.
-func (s *server) applyUpdates(
-	from sourcetable.TrackerID, stream *trackerwire.Stream, updates <-chan sourcetable.Update,
-) {
-	for update := range updates {
-		s.mutex.Lock()
-		if s.links[from] == stream {
-			s.table.ApplyUpdate(from, update)
-			for range len(updates) {
-				s.table.ApplyUpdate(from, <-updates)
-			}
-		}
-		s.mutex.Unlock()
-	}
-}
-
-// SendUpdate implements [sourcetable.Effects]. Every update demands a response,
-// so a paused or partitioned tracker is detected as soon as it matters.
-func (s *server) SendUpdate(to sourcetable.TrackerID, update sourcetable.Update) {
-	maxDelay := updateDelay
-	if len(update.Queries) > 0 || len(update.Decisions) > 0 {
-		maxDelay = 0
-	}
-	stream := s.links[to]
-	s.outbox <- func() {
-		for _, message := range encodeUpdate(update) {
-			message.Ping = stream.ExpectResponse()
-			stream.Send(message, maxDelay)
-		}
+		s.table.ApplyUpdate(conn.RemoteID(), update)
 	}
 }

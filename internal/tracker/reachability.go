@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/trackerwire"
 	"pkgswarm/internal/format/wire/trackerpb"
@@ -35,7 +36,7 @@ func decodeProfile(encoded *trackerpb.Profile, observed netip.AddrPort) (sourcet
 			trackerwire.ErrMalformed, encoded.ListenPort, encoded.Sharing, len(encoded.Region))
 	}
 	profile := sourcetable.Profile{Sharing: discovery.Sharing(encoded.Sharing), Region: encoded.Region}
-	profile.Address = observed
+	profile.Address, profile.IsReconnection = observed, encoded.IsReconnection
 	probeTargets := []netip.AddrPort{netip.AddrPortFrom(observed.Addr(), uint16(encoded.ListenPort))}
 	if !observed.Addr().IsLoopback() {
 		local := trackerwire.DecodeAddress(encoded.LocalAddress)
@@ -59,6 +60,10 @@ func decodeProfile(encoded *trackerpb.Profile, observed netip.AddrPort) (sourcet
 // probeClient marks the peer reachable if its key answers at target. isObserved
 // is set if target has the address from which the peer connected.
 func (s *server) probeClient(ctx context.Context, c *client, target netip.AddrPort, isObserved bool) {
+	// The peer works as an unreachable one meanwhile.
+	if s.admission.isBusy() && !notify.WaitForDelay(ctx, s.admission.reserveRetryDelay()) {
+		return
+	}
 	err := s.probeAddress(ctx, c.id, target)
 	// An overloaded tracker or peer looks like a firewall, so a timeout gets a second test.
 	if timeout, isNetworkError := errors.AsType[net.Error](err); isNetworkError && timeout.Timeout() {
@@ -71,7 +76,7 @@ func (s *server) probeClient(ctx context.Context, c *client, target netip.AddrPo
 	if err != nil {
 		return
 	}
-	s.updateTable(c, func() { s.table.SetReachable(c.id, target) })
+	s.runIfRegistered(c, func() { s.table.SetReachable(c.id, target) })
 	if isObserved {
 		self := discovery.Contact{ID: c.id, Address: target, Reachable: true}
 		c.stream.Send(&trackerpb.ServerMessage{Self: trackerwire.EncodeContact(self)}, 0)

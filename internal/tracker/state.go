@@ -2,7 +2,6 @@ package tracker
 
 import (
 	"crypto/ed25519"
-	"maps"
 	"slices"
 
 	"pkgswarm/internal/concurrency/notify"
@@ -17,15 +16,17 @@ func (s *server) adoptState() {
 	if s.voter.State() == s.state.Load() {
 		return
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
 	state := s.voter.State()
-	previous := s.state.Swap(state)
-	notify.SendSignal(s.rosterChanged)
+	previous := s.state.Load()
+	// The table knows of a state before any peer does.
+	defer notify.SendSignal(s.rosterChanged)
+	defer s.state.Store(state)
 	s.table.SetPublished(describePublished(state))
 	// A head's time has whole seconds.
 	if previous.Version().Generation == 0 && state.Head != nil && state.Head.Time.Unix() < s.startedAt.Unix() {
-		s.table.DeferLeases(index.BlobKey(state.Head.NextPieceNumber), recoveryDuration)
+		s.table.DeferLeases(index.BlobKey(state.Head.NextPieceNumber))
 	}
 	if state.Version().Generation > previous.Version().Generation {
 		s.table.StartGeneration()
@@ -46,10 +47,7 @@ func describePublished(state *index.SignedState) sourcetable.Published {
 // pushState sends the voter's released state to every peer.
 func (s *server) pushState(*index.SignedState) {
 	s.adoptState()
-	s.mutex.Lock()
-	clients := slices.Collect(maps.Values(s.clients))
-	s.mutex.Unlock()
-	for _, c := range clients {
+	for c := range s.clients.Values() {
 		s.sendWithState(c, nil)
 	}
 }
@@ -66,7 +64,7 @@ func (s *server) sendWithState(c *client, message *trackerpb.ServerMessage) {
 		message.State, c.stateVersion = encoded, state.Version()
 	}
 	if message != nil {
-		message.PeerCount = s.clientCount.Load()
+		message.PeerCount = uint32(s.clientCount.Load())
 		message.StateVersion = state.Version().Encode()
 		if message.Self != nil {
 			message.ProtocolVersion = wire.ProtocolVersion

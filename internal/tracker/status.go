@@ -34,6 +34,8 @@ type Status struct {
 	BytesFromPeers   uint64 `json:"bytes_from_peers"`
 	BytesFromMirrors uint64 `json:"bytes_from_mirrors"`
 	BytesFromOrigin  uint64 `json:"bytes_from_origin"`
+	// ShedAnnouncesTotal counts the announces whose background requests got a retry time.
+	ShedAnnouncesTotal uint64 `json:"shed_announces_total"`
 	sourcetable.Statistics
 	quorum.VoterStatus
 }
@@ -49,11 +51,8 @@ func (s *server) buildStatus() Status {
 	if status.Generation > 0 {
 		status.HeadTime = state.Head.Time
 	}
-	s.mutex.Lock()
-	status.Statistics = s.table.Statistics()
-	clients := slices.Collect(maps.Values(s.clients))
-	s.mutex.Unlock()
-	for _, c := range clients {
+	status.Statistics, status.ShedAnnouncesTotal = s.table.Statistics(), s.admission.shedCount.Load()
+	for c := range s.clients.Values() {
 		status.PeersByGeneration[min(c.generation.Load(), status.Generation)]++
 	}
 	generations := slices.Sorted(maps.Keys(status.PeersByGeneration))
@@ -88,8 +87,6 @@ func (s *server) serveStatistics(conn *transport.Conn) error {
 }
 
 func (s *server) countHolders(encodedKeys []uint64) map[uint64]uint32 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	holderCounts := map[uint64]uint32{}
 	for key := range discovery.DecodeKeys(encodedKeys) {
 		if holderCount := s.table.CountHolders(key); holderCount > 0 {

@@ -18,6 +18,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/concurrency/syncmap"
 	daemonconfig "pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/daemon/service"
@@ -36,11 +38,7 @@ const (
 	DefaultMaxConnectionsPerAddress = 2048
 )
 
-const (
-	maxHandshakes = 4096
-	// recoveryDuration is the time after a start for which files that were published before it get no lease.
-	recoveryDuration = 5 * time.Second
-)
+const maxHandshakes = 4096
 
 // Config configures [Run].
 type Config struct {
@@ -64,23 +62,26 @@ type server struct {
 	// probeSlots limits the concurrent reachability tests.
 	probeSlots chan struct{}
 	lateDeltas *lateDeltaTable
-	outbox     chan func()
-	jobs       chan tableJob
+	admission  *admission
+	table      *sourcetable.Table
 	// rosterChanged signals maintainLinks.
 	rosterChanged chan struct{}
 
-	state     atomic.Pointer[index.SignedState]
-	downloads downloadCounters
-	// clientCount is a copy of len(clients).
-	clientCount atomic.Uint32
+	// stateMutex orders the changes of state.
+	stateMutex sync.Mutex
+	state      atomic.Pointer[index.SignedState]
+	downloads  downloadCounters
 	// clientTasks holds the goroutines of the peers' connections.
 	clientTasks sync.WaitGroup
 
-	// mutex guards the table and the connections to which it sends.
-	mutex   sync.Mutex
-	table   *sourcetable.Table
-	clients map[discovery.PeerID]*client
-	links   map[sourcetable.TrackerID]*trackerwire.Stream
+	// One of registrationMutexes, which the ID selects, orders what the connections of one peer do to clients and to
+	// the table.
+	registrationMutexes [4096]sync.Mutex
+	clients             syncmap.Map[discovery.PeerID, client]
+	clientCount         atomic.Int64
+	// links holds the streams that the table uses. A link in newestLinks may still wait for its predecessor.
+	links       syncmap.Map[sourcetable.TrackerID, trackerwire.Stream]
+	newestLinks syncmap.Map[sourcetable.TrackerID, link]
 }
 
 // Run serves until ctx is canceled, and then returns nil.
@@ -111,10 +112,6 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener, confi
 		func(context.Context, control.Empty, control.ProgressFunc) (Status, error) {
 			return s.buildStatus(), nil
 		})
-	var sender sync.WaitGroup
-	sender.Go(s.drainOutbox)
-	defer sender.Wait()
-	defer close(s.outbox)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.voter.Run(ctx) })
 	group.Go(func() error { return s.acceptConnections(ctx, listener, config) })
@@ -122,9 +119,15 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener, confi
 	var maintenance sync.WaitGroup
 	defer maintenance.Wait()
 	maintenance.Go(func() { s.maintainLinks(ctx) })
-	maintenance.Go(func() { s.processJobs(ctx) })
+	maintenance.Go(func() { s.maintainTable(ctx) })
 	maintenance.Go(func() { s.pollOriginState(ctx) })
 	return group.Wait()
+}
+
+func (s *server) maintainTable(ctx context.Context) {
+	for notify.WaitForDelay(ctx, sourcetable.MaintenanceInterval) {
+		s.table.Maintain()
+	}
 }
 
 func newServer(config Config) (*server, error) {
@@ -147,12 +150,11 @@ func newServer(config Config) (*server, error) {
 	s := &server{
 		logger: logger, identity: identity, swarm: swarm, startedAt: time.Now(), lateDeltas: newLateDeltaTable(),
 		probeSlots: make(chan struct{}, maxProbeCount), rosterChanged: make(chan struct{}, 1),
-		jobs: make(chan tableJob, jobQueueLength), outbox: make(chan func(), outboxLength),
-		clients: map[discovery.PeerID]*client{}, links: map[sourcetable.TrackerID]*trackerwire.Stream{},
 	}
+	readClock := func() time.Duration { return time.Since(s.startedAt) }
+	s.admission = newAdmission(runtime.GOMAXPROCS(0), readClock, readProcessCPUTime)
 	s.table = sourcetable.New(sourcetable.Config{
-		ID: identity.ID(), Now: func() time.Duration { return time.Since(s.startedAt) },
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Effects: s, WorkerCount: runtime.GOMAXPROCS(0),
+		ID: identity.ID(), Now: readClock, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Effects: s,
 	})
 	s.voter, err = quorum.OpenVoter(quorum.VoterConfig{
 		Directory: filepath.Join(config.StateDirectory, "quorum"), Swarm: swarm, Key: key,

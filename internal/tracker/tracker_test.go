@@ -252,8 +252,6 @@ func TestPeerAnswersRefillWithTheKeysThatItHolds(t *testing.T) {
 	waitForStatus(t, tracker.buildStatus, func(status Status) bool { return status.FileCount == 2 })
 	holder.Announce(discovery.Announce{Removed: []index.BlobKey{1, 2}})
 	waitForStatus(t, tracker.buildStatus, func(status Status) bool { return status.FileCount == 0 })
-	tracker.mutex.Lock()
 	tracker.SendRefill(holder.id, []index.BlobKey{2, 3})
-	tracker.mutex.Unlock()
 	waitForStatus(t, tracker.buildStatus, func(status Status) bool { return status.FileCount == 1 })
 }

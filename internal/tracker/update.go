@@ -16,11 +16,11 @@ func encodeUpdate(update sourcetable.Update) []*trackerpb.LinkMessage {
 	var messages []*trackerpb.LinkMessage
 	for len(messages) == 0 || len(update.Memberships)+len(update.Queries)+len(update.Decisions) > 0 {
 		message := &trackerpb.LinkMessage{
-			PeerId: uint64(update.Peer), Memberships: encodeMemberships(takeChunk(&update.Memberships)),
+			PeerId: uint64(update.Peer), Memberships: encodeMemberships(trackerwire.TakeChunk(&update.Memberships)),
 		}
 		if len(update.Memberships) == 0 {
-			message.Queries = trackerwire.EncodeRequests(takeChunk(&update.Queries))
-			message.Decisions = encodeMemberships(takeChunk(&update.Decisions))
+			message.Queries = trackerwire.EncodeRequests(trackerwire.TakeChunk(&update.Queries))
+			message.Decisions = encodeMemberships(trackerwire.TakeChunk(&update.Decisions))
 		}
 		messages = append(messages, message)
 	}
@@ -36,13 +36,6 @@ func encodeUpdate(update sourcetable.Update) []*trackerpb.LinkMessage {
 	last.ConnectTarget, last.Departed = uint64(update.ConnectTarget), update.Departed
 	last.SupplementBytes, last.SpareBytes = update.BudgetChange.Bytes, uint64(update.BudgetChange.SpareBytes)
 	return messages
-}
-
-// takeChunk removes and returns as many leading items as one list of a message may hold.
-func takeChunk[Item any](items *[]Item) []Item {
-	chunk := (*items)[:min(len(*items), trackerwire.MaxKeyCount)]
-	*items = (*items)[len(chunk):]
-	return chunk
 }
 
 func decodeUpdate(message *trackerpb.LinkMessage) (sourcetable.Update, error) {

@@ -5,6 +5,7 @@ package discovery
 
 import (
 	"net/netip"
+	"time"
 
 	"pkgswarm/internal/format/index"
 )
@@ -53,6 +54,8 @@ type Announce struct {
 	Punches    PunchOutcome
 	// Wait is nil if the sender has nothing new to report.
 	Wait *WaitReport
+	// IsBackground is set if no client awaits Requests. A busy tracker drops them, and sends RetryAfter.
+	IsBackground bool
 }
 
 // PunchOutcome is what a peer has observed of its hole punches. The values are part of the tracker protocol.
@@ -86,4 +89,8 @@ type Reply struct {
 	Files    []FileReply
 	// Spare is nil if the permission to use spare mirror capacity is unchanged.
 	Spare *SpareGrant
+	// RetryAfter, unless zero, is the time after which the receiver repeats its background requests.
+	RetryAfter time.Duration
+	// SwarmSize, unless zero, estimates the number of online peers.
+	SwarmSize int
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
@@ -210,6 +211,7 @@ func EncodeReply(reply discovery.Reply) *trackerpb.ServerMessage {
 		Files: EncodeFileReplies(reply.Files), Contacts: make([][]byte, len(reply.Contacts)),
 	}
 	message.SpareGrant = encodeSpareGrant(reply.Spare)
+	message.RetryAfterMilliseconds = uint32(reply.RetryAfter.Milliseconds())
 	for contactIndex, contact := range reply.Contacts {
 		message.Contacts[contactIndex] = EncodeContact(contact)
 	}
@@ -231,27 +233,38 @@ func DecodeReply(message *trackerpb.ServerMessage) (discovery.Reply, error) {
 		contacts = append(contacts, contact)
 	}
 	files, err := DecodeFileReplies(message.Files)
-	return discovery.Reply{Contacts: contacts, Files: files, Spare: decodeSpareGrant(message.SpareGrant)}, err
+	return discovery.Reply{
+		Contacts: contacts, Files: files, Spare: decodeSpareGrant(message.SpareGrant),
+		RetryAfter: min(time.Duration(message.RetryAfterMilliseconds)*time.Millisecond, discovery.MaxRetryDelay),
+	}, err
 }
 
-// EncodeAnnounce splits announce into messages that are within the limits.
+// TakeChunk removes and returns as many leading items as one list of a message may hold.
+func TakeChunk[Item any](items *[]Item) []Item {
+	chunk := (*items)[:min(len(*items), MaxKeyCount)]
+	*items = (*items)[len(chunk):]
+	return chunk
+}
+
+// EncodeAnnounce splits announce into messages that are within the limits. A tracker applies removals,
+// completions and requests in this order, so a list starts in the message in which the previous one ends.
 func EncodeAnnounce(announce discovery.Announce) []*trackerpb.ClientMessage {
-	var messages []*trackerpb.ClientMessage
-	for keys := range slices.Chunk(announce.Removed, MaxKeyCount) {
-		messages = append(messages, &trackerpb.ClientMessage{RemovedKeys: discovery.EncodeKeys(keys)})
-	}
-	for keys := range slices.Chunk(announce.Completed, MaxKeyCount) {
-		messages = append(messages, &trackerpb.ClientMessage{CompletedKeys: discovery.EncodeKeys(keys)})
-	}
 	var neighbors []uint64
 	for _, neighbor := range announce.Neighbors[:min(len(announce.Neighbors), MaxPeerCount)] {
 		neighbors = append(neighbors, uint64(neighbor))
 	}
-	for requests := range slices.Chunk(announce.Requests, MaxKeyCount) {
-		messages = append(messages, &trackerpb.ClientMessage{Requests: EncodeRequests(requests), Neighbors: neighbors})
-	}
-	if len(messages) == 0 && announce.Wait != nil {
-		messages = append(messages, &trackerpb.ClientMessage{})
+	var messages []*trackerpb.ClientMessage
+	for len(announce.Removed)+len(announce.Completed)+len(announce.Requests) > 0 ||
+		(len(messages) == 0 && (announce.Wait != nil || announce.UploadRate > 0)) {
+		message := &trackerpb.ClientMessage{RemovedKeys: discovery.EncodeKeys(TakeChunk(&announce.Removed))}
+		if len(announce.Removed) == 0 {
+			message.CompletedKeys = discovery.EncodeKeys(TakeChunk(&announce.Completed))
+		}
+		if len(announce.Removed)+len(announce.Completed) == 0 && len(announce.Requests) > 0 {
+			message.Requests = EncodeRequests(TakeChunk(&announce.Requests))
+			message.Neighbors, message.IsBackground = neighbors, announce.IsBackground
+		}
+		messages = append(messages, message)
 	}
 	if len(messages) > 0 {
 		messages[0].UploadRate = uint64(max(announce.UploadRate, 0))
@@ -272,12 +285,13 @@ func DecodeAnnounce(message *trackerpb.ClientMessage) (discovery.Announce, error
 	}
 	requests, err := DecodeRequests(message.Requests)
 	announce := discovery.Announce{
-		Requests:   requests,
-		Completed:  slices.Collect(discovery.DecodeKeys(message.CompletedKeys)),
-		Removed:    slices.Collect(discovery.DecodeKeys(message.RemovedKeys)),
-		UploadRate: max(int64(message.UploadRate), 0),
-		Punches:    discovery.PunchOutcome(min(message.PunchOutcome, uint32(discovery.PunchesFail))),
-		Wait:       decodeWaitReport(message.WaitReport),
+		Requests:     requests,
+		Completed:    slices.Collect(discovery.DecodeKeys(message.CompletedKeys)),
+		Removed:      slices.Collect(discovery.DecodeKeys(message.RemovedKeys)),
+		UploadRate:   max(int64(message.UploadRate), 0),
+		Punches:      discovery.PunchOutcome(min(message.PunchOutcome, uint32(discovery.PunchesFail))),
+		Wait:         decodeWaitReport(message.WaitReport),
+		IsBackground: message.IsBackground,
 	}
 	for _, neighbor := range message.Neighbors {
 		announce.Neighbors = append(announce.Neighbors, discovery.PeerID(neighbor))

@@ -51,6 +51,9 @@ func NewStream(conn net.Conn, queueSizeLimit int) *Stream {
 	return stream
 }
 
+// SetReadBufferSize suits the stream to a high rate of messages. It must precede the first Receive.
+func (s *Stream) SetReadBufferSize(size int) { s.reader = bufio.NewReaderSize(deadlineReader{s}, size) }
+
 // Send queues message. It is written after at most maxDelay, in one batch with every other queued message.
 func (s *Stream) Send(message proto.Message, maxDelay time.Duration) {
 	s.mu.Lock()

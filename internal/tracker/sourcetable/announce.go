@@ -1,14 +1,9 @@
 package sourcetable
 
 import (
-	"slices"
-
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 )
-
-// maxParallelAnnounceCount limits the requesters that select from the same samples and referral counts.
-const maxParallelAnnounceCount = 32
 
 // surplusHolderInterval is the mean number of surplus holders for each one that enters a full sample.
 const surplusHolderInterval = 8
@@ -16,88 +11,62 @@ const surplusHolderInterval = 8
 // Announce applies an announce of the connected peer id. Contacts are sent at
 // once. Each request gets a FileReply, at once or when the file's owner has decided.
 func (t *Table) Announce(id discovery.PeerID, announce discovery.Announce) {
-	t.AnnounceBatch([]PeerAnnounce{{id, announce}})
+	t.beginCall()
+	defer t.mutex.RUnlock()
+	t.updatePeer(t.peers.Load(id), func(batch *outputBatch) { t.applyAnnounce(batch, &announce) })
 }
 
-// PeerAnnounce is an announce and its sender.
-type PeerAnnounce struct {
-	Peer discovery.PeerID
-	discovery.Announce
-}
-
-// AnnounceBatch is like Announce for each of announces, which come from distinct
-// peers, but selects their contacts in parallel.
-func (t *Table) AnnounceBatch(announces []PeerAnnounce) {
-	t.now = t.config.Now()
-	for chunk := range slices.Chunk(announces, maxParallelAnnounceCount) {
-		batches := make([]*outputBatch, 0, len(chunk))
-		for _, announce := range chunk {
-			if p := t.peers[announce.Peer]; p != nil {
-				batches = append(batches, t.applyAnnounce(p, announce.Announce))
-			}
-		}
-		t.sendBatches(batches...)
-	}
-}
-
-func (t *Table) applyAnnounce(p *peer, announce discovery.Announce) *outputBatch {
-	t.updateUploadRate(p, announce.UploadRate)
-	t.updatePunchOutcome(p, announce.Punches)
-	batch := outputBatch{peer: p}
+func (t *Table) applyAnnounce(batch *outputBatch, announce *discovery.Announce) {
+	p := batch.peer
+	t.applyMeasurements(p, announce)
 	if announce.Wait != nil {
 		batch.spareGrant = t.applyWaitReport(p, *announce.Wait)
 	}
 	for _, key := range announce.Removed {
-		if f := t.findFile(key); f != nil {
-			t.setLocalMembership(&batch, f, 0)
+		if f := t.lockFile(key, false); f != nil {
+			t.setLocalMembership(batch, f, 0)
+			f.mutex.Unlock()
 		}
 	}
 	for _, key := range announce.Completed {
-		if t.skipSurplusHolder(p, key) {
-			continue
-		}
-		if f := t.admitFile(p, key); f != nil {
-			t.setLocalMembership(&batch, f, Holder)
-		}
+		t.addHolder(batch, key)
 	}
 	if len(announce.Requests) > 0 {
-		t.statistics.AnnouncesTotal++
-		t.statistics.RequestsTotal += uint64(len(announce.Requests))
+		t.counters.announces.Add(1)
+		t.counters.requests.Add(uint64(len(announce.Requests)))
 		batch.requests, batch.files = announce.Requests, make([]discovery.FileReply, 0, len(announce.Requests))
 		for _, request := range announce.Requests {
-			t.handleRequest(&batch, request)
+			t.handleRequest(batch, request)
 		}
 		p.local.knownPeers = append(p.local.knownPeers, announce.Neighbors...)
 	}
-	return &batch
 }
 
-// skipSurplusHolder leaves most holders that did not download on this connection out of a
-// full sample. After a failover, inserting every one would keep the table busy for seconds.
-func (t *Table) skipSurplusHolder(p *peer, key index.BlobKey) (isSkipped bool) {
-	f := t.files.byKey[key]
-	if f == nil || !f.hasUnsampledHolders || len(f.holders) < SampleSize ||
-		p.local.keys.mayContain(newKeyProbe(key)) || t.config.Random.IntN(surplusHolderInterval) == 0 {
-		return false
+// addHolder leaves most holders that did not download on this connection out of a full sample, without
+// locking the file. After a failover, inserting every one would keep the table busy for seconds.
+func (t *Table) addHolder(batch *outputBatch, key index.BlobKey) {
+	p := batch.peer
+	isNew := p.local.keys.addKey(key)
+	if f := t.files.byKey.Load(key); isNew && f != nil && f.hasSurplusHolders.Load() &&
+		discovery.ComputeRendezvousScore(p.id, uint64(key)^t.secret)%surplusHolderInterval != 0 {
+		return
 	}
-	if p.Reachable && f.holders.findReachable() < 0 {
-		return false
+	if f := t.admitFile(p, key); f != nil {
+		t.setLocalMembership(batch, f, Holder)
+		f.mutex.Unlock()
 	}
-	p.local.keys.addKey(key)
-	return true
 }
 
-// admitFile returns the file of which p may become a member, or nil. Files that
+// admitFile returns the locked file of which p may become a member, or nil. Files that
 // one connection creates cannot fill more than half of the table, so it cannot evict every other file.
 func (t *Table) admitFile(p *peer, key index.BlobKey) *file {
-	p.local.keys.addKey(key)
 	if p.local.sharing != discovery.SharingInternet {
 		return nil
 	}
-	f := t.findFile(key)
-	if f == nil && min(p.local.createdFileCount, len(t.files.list)) < t.files.limit/2 {
+	f := t.lockFile(key, false)
+	if f == nil && min(p.local.createdFileCount, t.files.countFiles()) < t.files.limit/2 {
 		p.local.createdFileCount++
-		f = t.ensureFile(key)
+		f = t.lockFile(key, true)
 	}
 	return f
 }
@@ -134,11 +103,13 @@ func (t *Table) setLocalMembership(batch *outputBatch, f *file, flags Flags) Fla
 func (t *Table) handleRequest(batch *outputBatch, request discovery.FileRequest) {
 	p := batch.peer
 	request.Slow = request.Slow && t.isPlausible(request) && t.mayAskForSupplement(p)
+	p.local.keys.addKey(request.Key)
 	f := t.admitFile(p, request.Key)
 	if f == nil {
 		batch.files = append(batch.files, t.answerNonMember(p, request))
 		return
 	}
+	defer f.mutex.Unlock()
 	f.isLarge = f.isLarge || request.Size >= minOverflowFileSize
 	f.originAccessLimit = max(f.originAccessLimit, computeOriginAccessLimit(request))
 	flags := Downloader
@@ -151,13 +122,13 @@ func (t *Table) handleRequest(batch *outputBatch, request discovery.FileRequest)
 	current := t.setLocalMembership(batch, f, flags)
 	if t.needsDecision(f, request, current&^Lease|flags) {
 		if owner := t.selectOwner(f.key); owner == nil {
-			flags |= t.decideRequest(f, p, request)
+			flags |= t.decideRequest(f, p, request, &batch.grants)
 		} else if t.forwardRequest(batch, owner, request) {
 			return
 		}
 	}
 	if len(f.holders) == 0 {
-		flags |= t.distributeOriginAccess(f, p, false)
+		flags |= t.distributeOriginAccess(f, p, false, &batch.grants)
 	}
 	t.applyDecision(batch, f, request, flags, current)
 }
@@ -200,9 +171,10 @@ func (t *Table) answerNonMember(p *peer, request discovery.FileRequest) discover
 	if p.local.sharing == discovery.SharingLAN {
 		reply.DownloaderCount = len(t.findLANSources(p, []discovery.FileRequest{request}))
 		isSupplied = reply.DownloaderCount > 0 && !request.Slow
-	} else if f := t.findFile(request.Key); f != nil {
+	} else if f := t.lockFile(request.Key, false); f != nil {
 		reply = buildFileReply(f, p)
 		isSupplied = !t.isLeasable(f)
+		f.mutex.Unlock()
 	}
 	switch {
 	case request.Relay:

@@ -22,14 +22,15 @@ func (t *Table) appendBridge(batch *outputBatch) {
 	if len(requester.local.knownPeers) >= maxBridgeNeighborCount || !slices.ContainsFunc(batch.files, isBlocked) {
 		return
 	}
-	firstIndex := t.config.Random.IntN(len(t.peerList))
-	for offset := range min(len(t.peerList), maxBridgeScanCount) {
-		other := t.peerList[(firstIndex+offset)%len(t.peerList)]
-		if other.departed || !other.Reachable || other.local.sharing != discovery.SharingInternet ||
+	peers := t.listPeers()
+	firstIndex := t.random.IntN(len(peers))
+	for offset := range min(len(peers), maxBridgeScanCount) {
+		other := peers[(firstIndex+offset)%len(peers)]
+		if other.hasDeparted.Load() || !other.describe().Reachable || other.local.sharing != discovery.SharingInternet ||
 			slices.Contains(requester.local.knownPeers, other.id) {
 			continue
 		}
-		if contact, isUsable := other.buildContact(requester); isUsable && !contact.Local {
+		if contact, isUsable := other.describe().buildContact(requester.describe()); isUsable && !contact.Local {
 			batch.sources = append(batch.sources, other)
 			return
 		}

@@ -12,6 +12,9 @@ import (
 
 const testFileSize = 10 << 20
 
+// lostPeerRetention applies to small swarms.
+const lostPeerRetention = 10 * time.Second
+
 // cluster connects tables through one queue of updates. Tracker i has the ID i+1.
 type cluster struct {
 	now             time.Duration

@@ -59,9 +59,9 @@ func TestCoverMatchesModelAfterChurnAndLinkFailures(t *testing.T) {
 				})
 			}
 		}
-		c.advanceTime(LostPeerRetention)
+		c.advanceTime(lostPeerRetention)
 		for id := range members {
-			if queries := c.homes[id].peers[id].local.queries; len(queries) > 0 {
+			if queries := c.homes[id].peers.Load(id).local.queries; len(queries) > 0 {
 				t.Fatalf("peer %d: unanswered queries %v", id, queries)
 			}
 		}

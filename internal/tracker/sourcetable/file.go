@@ -2,6 +2,8 @@ package sourcetable
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/format/index"
@@ -58,7 +60,7 @@ func (s sample) findMember(p *peer) *member {
 
 // findReachable returns the index of the first reachable member, or -1.
 func (s sample) findReachable() int {
-	return slices.IndexFunc(s, func(m member) bool { return m.peer.Reachable })
+	return slices.IndexFunc(s, func(m member) bool { return m.peer.describe().Reachable })
 }
 
 // countMatches returns the number of members whose flags within mask equal expected.
@@ -120,7 +122,15 @@ func (s *sample) removeMember(p *peer) Flags {
 }
 
 type file struct {
-	key                  index.BlobKey
+	key          index.BlobKey
+	isReferenced atomic.Bool
+	// hasSurplusHolders is set if the last holder to arrive found the sample full, and with a reachable member.
+	hasSurplusHolders atomic.Bool
+
+	// mutex guards the other fields.
+	mutex sync.Mutex
+	// isRemoved is set once the file has left the table.
+	isRemoved            bool
 	holders, downloaders sample
 	// overflow is nil unless the file has more downloaders than its sample.
 	overflow *overflow
@@ -133,7 +143,6 @@ type file struct {
 	nextQueryAt time.Duration
 	// hasUnsampledHolders is set if a connected holder may be missing from the sample.
 	hasUnsampledHolders bool
-	isReferenced        bool
 	// isCredited is set once a lease of this tracker has added to the supplement budget.
 	isCredited bool
 	// isLarge is set once a peer of this tracker has requested at least minOverflowFileSize.
@@ -145,12 +154,13 @@ type file struct {
 // countBlockedSources returns the number of members with which receiver probably cannot open a session.
 func (f *file) countBlockedSources(receiver *peer) (blockedCount int) {
 	// A receiver that can punch holes finds enough sources in large samples, whose scan would be costly.
-	if receiver.Reachable || (!receiver.IsPortTranslated && len(f.holders)+len(f.downloaders) > refillThreshold) {
+	d := receiver.describe()
+	if d.Reachable || (!d.IsPortTranslated && len(f.holders)+len(f.downloaders) > refillThreshold) {
 		return 0
 	}
 	for _, members := range []sample{f.holders, f.downloaders} {
 		for _, m := range members {
-			if m.peer != receiver && m.flags&Relay == 0 && m.peer.isBlockedFrom(receiver) {
+			if m.peer != receiver && m.flags&Relay == 0 && m.peer.describe().isBlockedFrom(d) {
 				blockedCount++
 			}
 		}
@@ -158,69 +168,10 @@ func (f *file) countBlockedSources(receiver *peer) (blockedCount int) {
 	return blockedCount
 }
 
-// fileSet holds a bounded number of files. It approximates LRU eviction with the CLOCK algorithm.
-type fileSet struct {
-	byKey         map[index.BlobKey]*file
-	list          []*file
-	limit         int
-	evictionIndex int
-}
-
-func (s *fileSet) addFile(f *file) {
-	s.byKey[f.key] = f
-	if len(s.list) < s.limit {
-		s.list = append(s.list, f)
-		return
-	}
-	for {
-		s.evictionIndex = (s.evictionIndex + 1) % len(s.list)
-		victim := s.list[s.evictionIndex]
-		if !victim.isReferenced {
-			delete(s.byKey, victim.key)
-			s.list[s.evictionIndex] = f
-			return
-		}
-		victim.isReferenced = false
-	}
-}
-
-// removeFile moves the last file to fileIndex.
-func (s *fileSet) removeFile(fileIndex int) {
-	lastIndex := len(s.list) - 1
-	delete(s.byKey, s.list[fileIndex].key)
-	s.list[fileIndex] = s.list[lastIndex]
-	s.list = slices.Delete(s.list, lastIndex, lastIndex+1)
-}
-
-// findFile returns the file without departed members, or nil.
-func (t *Table) findFile(key index.BlobKey) *file {
-	f := t.files.byKey[key]
-	if f != nil {
-		f.isReferenced = true
-		t.removeDepartedMembers(f)
-	}
-	return f
-}
-
-func (t *Table) ensureFile(key index.BlobKey) *file {
-	f := t.findFile(key)
-	if f == nil {
-		f = &file{key: key}
-		t.files.addFile(f)
-	}
-	return f
-}
-
-func (t *Table) removeDepartedMembers(f *file) {
-	if f.departureCount == t.departureCount {
-		return
-	}
-	checkedCount := f.departureCount
-	f.departureCount = t.departureCount
-	hasDeparted := func(m member) bool { return *t.findLastDeparture(m.tag) > checkedCount && m.peer.departed }
-	f.holders, f.downloaders = slices.DeleteFunc(f.holders, hasDeparted), slices.DeleteFunc(f.downloaders, hasDeparted)
-	if f.leaseHolder != nil && f.leaseHolder.departed {
-		f.leaseHolder = nil
+// clearSurplus must follow each removal of holders.
+func (f *file) clearSurplus() {
+	if len(f.holders) < SampleSize && f.hasSurplusHolders.Load() {
+		f.hasSurplusHolders.Store(false)
 	}
 }
 
@@ -229,6 +180,7 @@ func (t *Table) removeDepartedMembers(f *file) {
 // A full sample replaces a member, so that no peer is a source for everybody.
 func (t *Table) setMembership(f *file, p *peer, flags Flags) (m *member, previous Flags) {
 	f.removeFromOverflow(p)
+	defer f.clearSurplus()
 	target := &f.holders
 	if flags&Holder == 0 {
 		target, previous = &f.downloaders, f.holders.removeMember(p)
@@ -253,7 +205,12 @@ func (t *Table) setMembership(f *file, p *peer, flags Flags) (m *member, previou
 		*target = append(*target, member{p, flags, p.tag})
 		return &(*target)[len(*target)-1], previous
 	}
-	f.hasUnsampledHolders = f.hasUnsampledHolders || flags&Holder != 0
+	if flags&Holder != 0 {
+		f.hasUnsampledHolders = true
+		if hasSurplus := target.findReachable() >= 0; hasSurplus != f.hasSurplusHolders.Load() {
+			f.hasSurplusHolders.Store(hasSurplus)
+		}
+	}
 	displaced := member{p, flags, p.tag}
 	if m = t.selectVictim(*target); m != nil {
 		*m, displaced = displaced, *m
@@ -268,7 +225,7 @@ func (t *Table) setMembership(f *file, p *peer, flags Flags) (m *member, previou
 func (t *Table) selectVictim(s sample) *member {
 	reachableIndex := s.findReachable()
 	for range SampleSize {
-		victimIndex := t.config.Random.IntN(len(s))
+		victimIndex := t.random.IntN(len(s))
 		if s[victimIndex].flags&pinned == 0 && victimIndex != reachableIndex {
 			return &s[victimIndex]
 		}

@@ -24,30 +24,16 @@ const (
 	optionalQueryInterval = 20 * time.Millisecond
 )
 
-type leaseState struct {
-	// Files with a key below recoveryKeyLimit get no lease before recoveryEndsAt.
-	recoveryKeyLimit index.BlobKey
-	recoveryEndsAt   time.Duration
+func (t *Table) isLeased(f *file) bool {
+	return f.leaseHolder != nil && t.readTime() < f.leaseExpiresAt
 }
-
-// DeferLeases withholds the leases of files with a key below keyLimit until the
-// clock reaches endsAt. After a start, it gives holders time to announce again.
-func (t *Table) DeferLeases(keyLimit index.BlobKey, endsAt time.Duration) {
-	t.leases.recoveryKeyLimit, t.leases.recoveryEndsAt = keyLimit, endsAt
-}
-
-func (t *Table) isRecovering(key index.BlobKey) bool {
-	return t.now < t.leases.recoveryEndsAt && key < t.leases.recoveryKeyLimit
-}
-
-func (t *Table) isLeased(f *file) bool { return f.leaseHolder != nil && t.now < f.leaseExpiresAt }
 
 func (t *Table) isLeasable(f *file) bool {
 	return len(f.holders) == 0 && !t.isLeased(f) && !t.isRecovering(f.key)
 }
 
 func (t *Table) setLease(f *file, p *peer) {
-	f.leaseHolder, f.leaseExpiresAt = p, t.now+LeaseDuration
+	f.leaseHolder, f.leaseExpiresAt = p, t.readTime()+LeaseDuration
 }
 
 // needsDecision reports whether the owner might grant something to a requester with flags.
@@ -59,20 +45,20 @@ func (t *Table) needsDecision(f *file, request discovery.FileRequest, flags Flag
 		return false
 	case needsServer && (flags&replicated != 0 || len(t.trackers) == 0):
 		return true
-	case t.now < f.nextQueryAt:
+	case t.readTime() < f.nextQueryAt:
 		return false
 	}
-	f.nextQueryAt = t.now + optionalQueryInterval
+	f.nextQueryAt = t.readTime() + optionalQueryInterval
 	return true
 }
 
 // decideRequest returns what the owner grants to p.
-func (t *Table) decideRequest(f *file, p *peer, request discovery.FileRequest) Flags {
+func (t *Table) decideRequest(f *file, p *peer, request discovery.FileRequest, grants *[]grant) Flags {
 	flags := Answer
 	f.originAccessLimit = max(f.originAccessLimit, computeOriginAccessLimit(request))
 	switch {
 	case t.isLeasable(f):
-		t.statistics.LeasesTotal++
+		t.counters.leases.Add(1)
 		fallthrough
 	case t.isLeased(f) && f.leaseHolder.id == p.id:
 		t.setLease(f, p)
@@ -80,18 +66,20 @@ func (t *Table) decideRequest(f *file, p *peer, request discovery.FileRequest) F
 	case t.takeSupplement(request):
 		flags |= Supplement
 	}
-	return flags | t.distributeOriginAccess(f, p, request.MirrorMiss)
+	return flags | t.distributeOriginAccess(f, p, request.MirrorMiss, grants)
 }
 
 // distributeOriginAccess fills the origin access slots of a file without holders
 // that the mirrors lack or that minOriginDemand peers download.
-// It notifies every new grantee except requester, whose grant it returns.
-func (t *Table) distributeOriginAccess(f *file, requester *peer, isMirrorMiss bool) (requesterFlags Flags) {
+// It appends every new grantee to grants, except requester, whose grant it returns.
+func (t *Table) distributeOriginAccess(
+	f *file, requester *peer, isMirrorMiss bool, grants *[]grant,
+) (requesterFlags Flags) {
 	if len(f.holders) > 0 {
 		return 0
 	}
 	isStarted := len(f.downloaders) >= minOriginDemand || f.downloaders.countMembers(OriginAccess) > 0
-	if !isMirrorMiss && (!isStarted || t.selectOwner(f.key) != nil || t.isRecovering(f.key)) {
+	if !isMirrorMiss && (!isStarted || t.selectOwner(f.key) != nil || t.isStarting(f.key)) {
 		return 0
 	}
 	for _, role := range []Flags{0, Relay} {
@@ -115,14 +103,26 @@ func (t *Table) distributeOriginAccess(f *file, requester *peer, isMirrorMiss bo
 			if m.peer == requester {
 				requesterFlags = OriginAccess
 			} else {
-				t.sendDecisions(m.peer, []Membership{{f.key, OriginAccess}})
+				*grants = append(*grants, grant{m.peer, f.key})
 			}
-			if m.peer.home != nil {
+			if m.peer != requester || m.peer.home != nil {
 				m.flags |= OriginAccess
 			}
 		}
 	}
 	return requesterFlags
+}
+
+// grant is origin access that a member has got without a request. The member is told once no lock is held.
+type grant struct {
+	peer *peer
+	key  index.BlobKey
+}
+
+func (t *Table) sendGrants(grants []grant) {
+	for _, g := range grants {
+		t.sendDecisions(g.peer, []Membership{{g.key, OriginAccess}})
+	}
 }
 
 // computeOriginAccessLimit returns how many downloaders of the requested file get origin access.

@@ -149,7 +149,7 @@ func TestMirrorMissGivesOriginAccessToLimitedDownloadersAndRelays(t *testing.T) 
 func TestOneMirrorMissGivesOriginAccessToEarlierDownloaders(t *testing.T) {
 	const key, downloaderCount = 99, MaxOriginAccessCount + 4
 	c := newCluster(1, 0)
-	c.tables[0].DeferLeases(key+1, time.Minute)
+	c.tables[0].DeferLeases(key + 1)
 	for id := range discovery.PeerID(downloaderCount) {
 		expectEqual(t, "access before the miss", false, c.requestFiles(id+1, newRequest(key)).Files[0].OriginAccess)
 	}
@@ -168,7 +168,7 @@ func TestOneMirrorMissGivesOriginAccessToEarlierDownloaders(t *testing.T) {
 
 func TestDeferredLeasesSpareNewFiles(t *testing.T) {
 	c := newCluster(1, 0)
-	c.tables[0].DeferLeases(100, 5*time.Second)
+	c.tables[0].DeferLeases(100)
 	expectEqual(t, "lease of an old file", 0, c.requestLease(1, 99))
 	expectEqual(t, "lease of a new file", testFileSize, c.requestLease(1, 100))
 	c.advanceTime(5 * time.Second)
@@ -191,7 +191,7 @@ func TestTrackerLossCausesNoSecondLease(t *testing.T) {
 		c.advanceTime(3 * time.Second)
 		c.connectPeer(1, 3, newProfile(3))
 		expectEqual(t, "renewal after the failover", testFileSize, c.requestLease(3, leasedKey))
-		c.advanceTime(LostPeerRetention - 2*time.Second)
+		c.advanceTime(lostPeerRetention - 2*time.Second)
 		expectEqual(t, "lease beside the renewed one", 0, c.requestLease(2, leasedKey))
 		expectEqual(t, "lease of a file that was not announced again", testFileSize, c.requestLease(2, heldKey))
 	}

@@ -29,63 +29,78 @@ type refillState struct {
 	remainingPeers []*peer
 }
 
-// Maintain removes departed peers and empty files, and refills depleted samples.
+// Maintain removes departed peers and empty files, and refills depleted samples. Its calls must not overlap.
 func (t *Table) Maintain() {
-	t.now = t.config.Now()
+	t.beginCall()
+	defer t.mutex.RUnlock()
 	t.expireLostTrackers()
-	if len(t.peerList) > len(t.peers)+len(t.peers)/8 {
-		t.peerList = slices.DeleteFunc(t.peerList, func(p *peer) bool { return p.departed })
-	}
-	t.shareBudgetChange(BudgetChange{Bytes: t.supplements.unsharedCredit})
-	t.supplements.unsharedCredit = 0
-	t.spare.raiseClientLimit()
-	t.sweepFiles()
+	t.compactPeerList()
+	t.maintainRecovery()
+	t.maintainBudgets()
+	var promotions membershipBatch
+	t.sweepFiles(&promotions)
+	t.promoteMembers(&promotions)
 	t.refillHolders()
 }
 
-func (t *Table) sweepFiles() {
-	var promotions membershipBatch
-	for range min(sweepFileCount, len(t.files.list)) {
-		if t.sweep.fileIndex >= len(t.files.list) {
-			t.sweep.fileIndex = 0
-		}
-		f := t.files.list[t.sweep.fileIndex]
-		t.removeDepartedMembers(f)
-		f.sweepOverflow()
-		if len(t.trackers) > 0 {
-			t.promoteMembers(f, f.holders, &promotions)
-			t.promoteMembers(f, f.downloaders, &promotions)
-		}
-		if f.hasUnsampledHolders && len(f.holders) < refillThreshold && len(t.refill.nextKeys) < maxRefillKeyCount {
-			f.hasUnsampledHolders, t.refill.nextKeys = false, append(t.refill.nextKeys, f.key)
-		}
-		if len(f.holders) == 0 && len(f.downloaders) == 0 && f.overflow == nil && !f.hasUnsampledHolders &&
-			!t.isLeased(f) {
-			t.files.removeFile(t.sweep.fileIndex)
-		} else {
-			t.sweep.fileIndex++
-		}
+func (t *Table) maintainBudgets() {
+	t.budgetMutex.Lock()
+	defer t.budgetMutex.Unlock()
+	t.shareBudgetChange(BudgetChange{Bytes: t.supplements.unsharedCredit})
+	t.supplements.unsharedCredit = 0
+	t.spare.raiseClientLimit()
+}
+
+func (t *Table) sweepFiles(promotions *membershipBatch) {
+	for range min(sweepFileCount, t.files.countFiles()) {
+		t.sweepNextFile(promotions)
 	}
-	t.broadcastMemberships(&promotions)
+}
+
+func (t *Table) sweepNextFile(promotions *membershipBatch) {
+	t.files.mutex.Lock()
+	defer t.files.mutex.Unlock()
+	if t.sweep.fileIndex >= len(t.files.list) {
+		t.sweep.fileIndex = 0
+	}
+	f := t.files.list[t.sweep.fileIndex]
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	t.removeDepartedMembers(f)
+	f.sweepOverflow()
+	if len(t.trackers) > 0 {
+		selectPromotions(f, f.holders, promotions)
+		selectPromotions(f, f.downloaders, promotions)
+	}
+	if f.hasUnsampledHolders && len(f.holders) < refillThreshold && len(t.refill.nextKeys) < maxRefillKeyCount {
+		f.hasUnsampledHolders, t.refill.nextKeys = false, append(t.refill.nextKeys, f.key)
+	}
+	if len(f.holders) == 0 && len(f.downloaders) == 0 && f.overflow == nil && !f.hasUnsampledHolders && !t.isLeased(f) {
+		t.files.removeFile(t.sweep.fileIndex)
+	} else {
+		t.sweep.fileIndex++
+	}
 }
 
 // refillHolders asks the peers whose key filter matches a depleted file to announce it again.
 func (t *Table) refillHolders() {
 	r := &t.refill
 	r.keys = slices.DeleteFunc(r.keys, func(key index.BlobKey) bool {
-		f := t.files.byKey[key]
-		if f == nil || len(f.holders) < refillTarget {
+		f := t.lockFile(key, false)
+		if f == nil {
 			return false
 		}
-		f.hasUnsampledHolders = true
-		return true
+		defer f.mutex.Unlock()
+		isRefilled := len(f.holders) >= refillTarget
+		f.hasUnsampledHolders = f.hasUnsampledHolders || isRefilled
+		return isRefilled
 	})
 	if len(r.keys) == 0 || len(r.remainingPeers) == 0 {
 		*r = refillState{keys: r.nextKeys}
 		if len(r.keys) == 0 {
 			return
 		}
-		r.remainingPeers = slices.Clone(t.peerList)
+		r.remainingPeers = t.listPeers()
 	}
 	probes := make([]keyProbe, len(r.keys))
 	for keyIndex, key := range r.keys {
@@ -93,7 +108,7 @@ func (t *Table) refillHolders() {
 	}
 	peerCount := min(refillPeerCount, len(r.remainingPeers))
 	for _, p := range r.remainingPeers[:peerCount] {
-		if p.departed || p.local.sharing != discovery.SharingInternet {
+		if p.hasDeparted.Load() || p.local.sharing != discovery.SharingInternet {
 			continue
 		}
 		var keys []index.BlobKey

@@ -5,9 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"pkgswarm/internal/concurrency/syncmap"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 )
+
+func countValues[Key comparable, Value any](m *syncmap.Map[Key, Value]) int {
+	return len(slices.Collect(m.Values()))
+}
 
 func TestDepletedHolderSampleIsRefilled(t *testing.T) {
 	c := newCluster(1, 0)
@@ -15,7 +20,7 @@ func TestDepletedHolderSampleIsRefilled(t *testing.T) {
 		c.completeFiles(id+1, 7)
 	}
 	c.completeFiles(999, 8)
-	for _, m := range slices.Clone(c.tables[0].findFile(7).holders) {
+	for _, m := range slices.Clone(c.tables[0].files.byKey.Load(7).holders) {
 		c.tables[0].RemovePeer(m.peer.id)
 	}
 	c.advanceTime(time.Second)
@@ -50,7 +55,7 @@ func TestTableIsBoundedAndKeepsRequestedFiles(t *testing.T) {
 		c.completeFiles(discovery.PeerID(key+10), key+10_000)
 		expectEqual(t, "holders of the requested file", 1, c.requestFiles(2, newRequest(7)).Files[0].HolderCount)
 	}
-	expectEqual(t, "files", limit, len(c.tables[0].files.byKey))
+	expectEqual(t, "files", limit, countValues(&c.tables[0].files.byKey))
 
 	for id, table := range c.homes {
 		table.RemovePeer(id)
@@ -58,7 +63,8 @@ func TestTableIsBoundedAndKeepsRequestedFiles(t *testing.T) {
 	c.advanceTime(time.Second)
 	for _, table := range c.tables {
 		expectEqual(t, "entries after every peer has left", 0,
-			len(table.files.byKey)+len(table.peerList)+len(table.trackers[0].peers))
+			countValues(&table.files.byKey)+countValues(&table.remotePeers)+
+				len(table.peerList)+len(table.trackers[0].peers))
 	}
 }
 
@@ -71,5 +77,10 @@ func TestConnectRequestCrossesTrackers(t *testing.T) {
 		c.deliverUpdates()
 		expected := discovery.Contact{ID: id, Address: newProfile(id).Address, Reachable: true}
 		expectEqual(t, "connect request", expected, c.connectRequests[1][len(c.connectRequests[1])-1])
+	}
+	for _, table := range c.tables {
+		if table != c.homes[1] {
+			expectEqual(t, "remote peers, of which only the holder is kept", 1, countValues(&table.remotePeers))
+		}
 	}
 }

@@ -24,7 +24,7 @@ type overflow struct {
 
 // addMember inserts m, which must be absent. At the cap it replaces a random member.
 func (o *overflow) addMember(m member, random *rand.Rand) {
-	m.peer.local.overflowCount++
+	m.peer.local.overflowCount.Add(1)
 	if len(o.members) == maxOverflowCount {
 		victimIndex := random.IntN(maxOverflowCount)
 		o.removeIndex(o.members[victimIndex].peer)
@@ -44,7 +44,7 @@ func (o *overflow) setMember(memberIndex int, m member) {
 
 func (o *overflow) removeIndex(p *peer) {
 	delete(o.indexes, p)
-	p.local.overflowCount--
+	p.local.overflowCount.Add(-1)
 }
 
 func (o *overflow) removeMember(p *peer) {
@@ -58,13 +58,14 @@ func (o *overflow) removeMember(p *peer) {
 
 // addToOverflow keeps m, which has lost or not found room in the downloader sample, unless it is a relay or remote.
 func (t *Table) addToOverflow(f *file, m member) {
-	if !f.isLarge || m.flags&Relay != 0 || m.peer.local == nil || m.peer.local.overflowCount >= maxOverflowsPerPeer {
+	if !f.isLarge || m.flags&Relay != 0 || m.peer.local == nil ||
+		m.peer.local.overflowCount.Load() >= maxOverflowsPerPeer {
 		return
 	}
 	if f.overflow == nil {
 		f.overflow = &overflow{indexes: map[*peer]int32{}}
 	}
-	f.overflow.addMember(m, t.config.Random)
+	f.overflow.addMember(m, t.random)
 }
 
 func (f *file) removeFromOverflow(p *peer) {
@@ -82,7 +83,7 @@ func (f *file) sweepOverflow() {
 		return
 	}
 	for _, m := range slices.Backward(f.overflow.members) {
-		if m.peer.departed {
+		if m.peer.hasDeparted.Load() {
 			f.removeFromOverflow(m.peer)
 		}
 	}
@@ -93,5 +94,5 @@ func (t *Table) estimateDownloadingNeighbors(f *file, p *peer) int {
 	if f.overflow == nil {
 		return 0
 	}
-	return len(p.local.knownPeers) * len(f.overflow.members) / len(t.peers)
+	return len(p.local.knownPeers) * len(f.overflow.members) / max(int(t.counters.peerCount.Load()), 1)
 }

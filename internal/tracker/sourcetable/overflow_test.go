@@ -41,7 +41,7 @@ func TestOverflowIsCappedAndEndsWithItsDownloads(t *testing.T) {
 		c.requestFiles(id+1, discovery.FileRequest{Key: 7, Size: testFileSize},
 			discovery.FileRequest{Key: 7, Size: testFileSize})
 	}
-	f := c.tables[0].findFile(7)
+	f := c.tables[0].files.byKey.Load(7)
 	expectEqual(t, "members and indexes", [2]int{maxOverflowCount, maxOverflowCount},
 		[2]int{len(f.overflow.members), len(f.overflow.indexes)})
 	for id := range discovery.PeerID(peerCount) {
@@ -110,5 +110,5 @@ func TestOnePeerIsInALimitedNumberOfOverflows(t *testing.T) {
 		}
 	}
 	c.sendAnnounce(1, discovery.Announce{Removed: keys})
-	expectEqual(t, "overflows of a peer without downloads", 0, c.tables[0].peers[1].local.overflowCount)
+	expectEqual(t, "overflows of a peer without downloads", 0, c.tables[0].peers.Load(1).local.overflowCount.Load())
 }

@@ -45,15 +45,17 @@ func (t *Table) forwardRequest(batch *outputBatch, owner *tracker, request disco
 	}
 	local.queries[request.Key] = query{request: request, owner: owner}
 	batch.queries[owner] = append(batch.queries[owner], request)
-	t.statistics.ForwardedRequestsTotal++
+	t.counters.forwardedRequests.Add(1)
 	return true
 }
 
 // answerQueries decides even on files that it does not own, because trackers may briefly disagree on who is live.
-func (t *Table) answerQueries(p *peer, queries []discovery.FileRequest) {
+func (t *Table) answerQueries(p *peer, queries []discovery.FileRequest, grants *[]grant) {
 	decisions := make([]Membership, len(queries))
 	for queryIndex, request := range queries {
-		decisions[queryIndex] = Membership{request.Key, t.decideRequest(t.ensureFile(request.Key), p, request)}
+		f := t.lockFile(request.Key, true)
+		decisions[queryIndex] = Membership{request.Key, t.decideRequest(f, p, request, grants)}
+		f.mutex.Unlock()
 	}
 	t.sendDecisions(p, decisions)
 }
@@ -66,43 +68,51 @@ func (t *Table) sendDecisions(p *peer, decisions []Membership) {
 		}
 		return
 	}
-	batch := outputBatch{peer: p}
-	for _, decision := range decisions {
-		f := t.ensureFile(decision.Key)
-		pending, isPending := p.local.queries[f.key]
-		if !isPending || decision.Flags&Answer == 0 {
-			if m := f.downloaders.findMember(p); m != nil && decision.Flags&OriginAccess&^m.flags != 0 {
-				t.applyDecision(&batch, f, discovery.FileRequest{}, m.flags&Relay|OriginAccess, m.flags)
-			}
-			continue
+	t.updatePeer(p, func(batch *outputBatch) {
+		for _, decision := range decisions {
+			t.receiveDecision(batch, decision)
 		}
-		delete(p.local.queries, f.key)
-		if pending.isCanceled {
-			batch.files = append(batch.files, buildFileReply(f, p))
-			continue
+	})
+}
+
+func (t *Table) receiveDecision(batch *outputBatch, decision Membership) {
+	p, f := batch.peer, t.lockFile(decision.Key, true)
+	defer f.mutex.Unlock()
+	pending, isPending := p.local.queries[f.key]
+	if !isPending || decision.Flags&Answer == 0 {
+		if m := f.downloaders.findMember(p); m != nil && decision.Flags&OriginAccess != 0 {
+			// If this tracker is the owner, it has reserved the slot with the flag, but has told nobody.
+			m.flags &^= OriginAccess
+			t.applyDecision(batch, f, discovery.FileRequest{}, m.flags&Relay|OriginAccess, m.flags)
 		}
-		// Sources that announced to other trackers at the same time are known by now.
-		batch.requests = append(batch.requests, pending.request)
-		t.applyDecision(&batch, f, pending.request, decision.Flags, 0)
+		return
 	}
-	t.sendBatches(&batch)
+	delete(p.local.queries, f.key)
+	if pending.isCanceled {
+		batch.files = append(batch.files, buildFileReply(f, p))
+		return
+	}
+	// Sources that announced to other trackers at the same time are known by now.
+	batch.requests = append(batch.requests, pending.request)
+	t.applyDecision(batch, f, pending.request, decision.Flags, 0)
 }
 
 // repeatQueries passes the queries that the lost tracker has not answered to their new owners.
+// The caller holds t.mutex for writing.
 func (t *Table) repeatQueries(lost *tracker) {
-	for _, p := range t.peerList {
-		if p.departed || len(p.local.queries) == 0 {
+	for _, p := range t.listPeers() {
+		if len(p.local.queries) == 0 {
 			continue
 		}
-		batch := outputBatch{peer: p}
-		for _, key := range slices.Sorted(maps.Keys(p.local.queries)) {
-			if pending := p.local.queries[key]; pending.owner == lost {
-				delete(p.local.queries, key)
-				if !pending.isCanceled {
-					t.handleRequest(&batch, pending.request)
+		t.updatePeer(p, func(batch *outputBatch) {
+			for _, key := range slices.Sorted(maps.Keys(p.local.queries)) {
+				if pending := p.local.queries[key]; pending.owner == lost {
+					delete(p.local.queries, key)
+					if !pending.isCanceled {
+						t.handleRequest(batch, pending.request)
+					}
 				}
 			}
-		}
-		t.sendBatches(&batch)
+		})
 	}
 }

@@ -11,11 +11,18 @@ type Published struct {
 }
 
 // SetPublished replaces the values of the signed state.
-func (t *Table) SetPublished(published Published) { t.published = published }
+func (t *Table) SetPublished(published Published) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.published = published
+}
 
 // CountHolders returns the size of the sample of the holders of key, which is at most SampleSize.
 func (t *Table) CountHolders(key index.BlobKey) int {
-	if f := t.files.byKey[key]; f != nil {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if f := t.lockFile(key, false); f != nil {
+		defer f.mutex.Unlock()
 		return len(f.holders)
 	}
 	return 0

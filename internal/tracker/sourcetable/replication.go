@@ -1,7 +1,9 @@
 package sourcetable
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"pkgswarm/internal/format/discovery"
@@ -9,9 +11,9 @@ import (
 )
 
 const (
-	// LostPeerRetention is the time for which the peers of a lost tracker remain
-	// sources. They fail over meanwhile, so their files are not leased again.
-	LostPeerRetention = 10 * time.Second
+	// The peers of a lost tracker remain sources for the time in which they fail over, and lostPeerMargin more,
+	// so that their files are not leased again.
+	lostPeerMargin = 6 * time.Second
 	// maxRemotePeerCount limits the peers that one other tracker can describe.
 	maxRemotePeerCount = 1 << 20
 )
@@ -26,7 +28,7 @@ type Membership struct {
 type Update struct {
 	// Peer is connected to the sender, except for Decisions, where it is connected to the receiver.
 	Peer discovery.PeerID
-	// Description precedes every other update about a peer of the sender.
+	// Description precedes every other update about a peer of the sender. It must not be changed.
 	Description *Description
 	Memberships []Membership
 	Queries     []discovery.FileRequest
@@ -41,10 +43,13 @@ type Update struct {
 // tracker is one link to another tracker.
 type tracker struct {
 	id     TrackerID
-	region string
-	peers  map[discovery.PeerID]*peer
-	isLost bool
-	lostAt time.Duration
+	region uint32
+	// Table.mutex guards isLost and expiresAt, at which the peers of a lost tracker depart.
+	isLost    bool
+	expiresAt time.Duration
+
+	mutex sync.Mutex
+	peers map[discovery.PeerID]*peer
 }
 
 func (t *Table) findTracker(id TrackerID) int {
@@ -53,7 +58,9 @@ func (t *Table) findTracker(id TrackerID) int {
 
 // AddTracker registers a new link to another tracker and sends it the replicated memberships of this tracker's peers.
 func (t *Table) AddTracker(id TrackerID, region string) {
-	t.RemoveTracker(id)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removeTracker(id)
 	var snapshot, promotions membershipBatch
 	for _, f := range t.files.list {
 		t.removeDepartedMembers(f)
@@ -63,92 +70,122 @@ func (t *Table) AddTracker(id TrackerID, region string) {
 					snapshot.addMembership(m.peer, t.describeMember(f, m))
 				}
 			}
-			t.promoteMembers(f, members, &promotions)
+			selectPromotions(f, members, &promotions)
 		}
 	}
-	t.trackers = append(t.trackers, &tracker{id: id, region: region, peers: map[discovery.PeerID]*peer{}})
-	for _, p := range t.peerList {
-		if !p.departed && p.local.isDescribed {
+	t.trackers = append(t.trackers, &tracker{id: id, region: hashRegion(region), peers: map[discovery.PeerID]*peer{}})
+	for _, p := range t.listPeers() {
+		if !p.hasDeparted.Load() && p.local.isDescribed {
 			update := describePeer(p)
 			update.Memberships = snapshot.byPeer[p]
 			t.config.Effects.SendUpdate(id, update)
 		}
 	}
-	t.broadcastMemberships(&promotions)
+	t.promoteMembers(&promotions)
 }
 
 // RemoveTracker ends the link to another tracker. Its files get new owners at once.
 func (t *Table) RemoveTracker(id TrackerID) {
-	t.now = t.config.Now()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removeTracker(id)
+}
+
+func (t *Table) removeTracker(id TrackerID) {
+	t.advanceClock()
 	trackerIndex := t.findTracker(id)
 	if trackerIndex < 0 {
 		return
 	}
-	t.supplements.removeShare(t.now, 1+len(t.trackers))
+	t.supplements.removeShare(t.readTime(), 1+len(t.trackers))
 	lost := t.trackers[trackerIndex]
-	lost.isLost, lost.lostAt = true, t.now
+	// The lost tracker probably had about as many peers as this one.
+	retention := discovery.ComputeIdleReconnectWindow(int(t.counters.peerCount.Load())) + lostPeerMargin
+	lost.isLost, lost.expiresAt = true, t.readTime()+retention
 	t.trackers, t.lostTrackers = slices.Delete(t.trackers, trackerIndex, trackerIndex+1), append(t.lostTrackers, lost)
 	t.repeatQueries(lost)
 }
 
+// expireLostTrackers changes t.lostTrackers with t.mutex held for reading, because no other reader uses it.
 func (t *Table) expireLostTrackers() {
-	for len(t.lostTrackers) > 0 && t.now-t.lostTrackers[0].lostAt >= LostPeerRetention {
+	for len(t.lostTrackers) > 0 && t.readTime() >= t.lostTrackers[0].expiresAt {
 		for _, p := range t.lostTrackers[0].peers {
-			t.markDeparted(p)
+			t.removeRemotePeer(p)
 		}
 		t.lostTrackers = slices.Delete(t.lostTrackers, 0, 1)
 	}
 }
 
+func (t *Table) removeRemotePeer(p *peer) {
+	delete(p.home.peers, p.id)
+	t.remotePeers.CompareAndDelete(p.id, p)
+	t.markDeparted(p)
+}
+
 // ApplyUpdate applies an update from a tracker that was added with AddTracker.
 func (t *Table) ApplyUpdate(from TrackerID, update Update) {
+	t.beginCall()
+	defer t.mutex.RUnlock()
 	trackerIndex := t.findTracker(from)
 	if trackerIndex < 0 {
 		return
 	}
-	t.now = t.config.Now()
-	t.applyBudgetChange(update.BudgetChange)
-	sender := t.trackers[trackerIndex]
-	p := sender.peers[update.Peer]
-	switch {
-	case update.Description == nil:
-	case p != nil:
-		p.setDescription(*update.Description)
-	case len(sender.peers) < maxRemotePeerCount:
-		p = newPeer(update.Peer, *update.Description, sender.region)
-		p.home, sender.peers[p.id] = sender, p
-	}
-	if p != nil {
-		t.applyPeerUpdate(p, update)
-	}
-	if receiver := t.peers[update.Peer]; receiver != nil && len(update.Decisions) > 0 {
-		t.sendDecisions(receiver, update.Decisions)
+	t.receiveBudgetChange(update.BudgetChange)
+	t.sendGrants(t.applyPeerUpdate(t.trackers[trackerIndex], &update))
+	if len(update.Decisions) > 0 {
+		if receiver := t.peers.Load(update.Peer); receiver != nil {
+			t.sendDecisions(receiver, update.Decisions)
+		}
 	}
 }
 
-func (t *Table) applyPeerUpdate(p *peer, update Update) {
+func (t *Table) applyPeerUpdate(sender *tracker, update *Update) (grants []grant) {
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	p := sender.peers[update.Peer]
+	if update.Description != nil {
+		d := descriptor{id: update.Peer, region: sender.region}.withDescription(*update.Description)
+		switch {
+		case p != nil:
+			p.descriptor.Store(d)
+		case update.Departed:
+			t.deliverConnectRequest(d, update.ConnectTarget)
+		case len(sender.peers) < maxRemotePeerCount:
+			p = newPeer(d)
+			p.home, sender.peers[p.id] = sender, p
+			t.remotePeers.Swap(p.id, p)
+		}
+	}
+	if p == nil {
+		return nil
+	}
 	for _, membership := range update.Memberships {
-		flags := membership.Flags & (Downloader | Relay | Lease | OriginAccess)
-		if flags&Downloader == 0 {
-			flags = membership.Flags & Holder
-		}
-		f := t.ensureFile(membership.Key)
-		t.setMembership(f, p, flags|replicated)
-		if flags&Lease != 0 {
-			t.setLease(f, p)
-		}
-		t.distributeOriginAccess(f, nil, false)
+		t.applyMembership(p, membership, &grants)
 	}
 	if len(update.Queries) > 0 {
-		t.answerQueries(p, update.Queries)
+		t.answerQueries(p, update.Queries, &grants)
 	}
 	if update.ConnectTarget != 0 {
-		t.deliverConnectRequest(p, update.ConnectTarget)
+		t.deliverConnectRequest(p.describe(), update.ConnectTarget)
 	}
 	if update.Departed {
-		delete(p.home.peers, p.id)
-		t.markDeparted(p)
+		t.removeRemotePeer(p)
 	}
+	return grants
+}
+
+func (t *Table) applyMembership(p *peer, membership Membership, grants *[]grant) {
+	flags := membership.Flags & (Downloader | Relay | Lease | OriginAccess)
+	if flags&Downloader == 0 {
+		flags = membership.Flags & Holder
+	}
+	f := t.lockFile(membership.Key, true)
+	defer f.mutex.Unlock()
+	t.setMembership(f, p, flags|replicated)
+	if flags&Lease != 0 {
+		t.setLease(f, p)
+	}
+	t.distributeOriginAccess(f, nil, false, grants)
 }
 
 func (t *Table) broadcastUpdate(update Update) {
@@ -157,7 +194,7 @@ func (t *Table) broadcastUpdate(update Update) {
 	}
 }
 
-func describePeer(p *peer) Update { return Update{Peer: p.id, Description: new(p.Description)} }
+func describePeer(p *peer) Update { return Update{Peer: p.id, Description: &p.describe().Description} }
 
 func (t *Table) ensureDescribed(p *peer) {
 	if !p.local.isDescribed {
@@ -174,15 +211,33 @@ func (t *Table) describeMember(f *file, m member) Membership {
 	return Membership{f.key, flags}
 }
 
-// promoteMembers replicates members of this tracker until the replicated part of the sample is full.
-func (t *Table) promoteMembers(f *file, members sample, promotions *membershipBatch) {
+// selectPromotions selects the members of this tracker that fill the replicated part of the sample.
+func selectPromotions(f *file, members sample, promotions *membershipBatch) {
 	freeCount := members.countReplicationSlots(0)
-	for memberIndex, m := range members {
+	for _, m := range members {
 		if m.flags&replicated == 0 && ((freeCount > 0 && m.flags&Relay == 0) || m.flags&pinned != 0) {
-			members[memberIndex].flags |= replicated
 			freeCount--
-			promotions.addMembership(m.peer, t.describeMember(f, m))
+			promotions.addMembership(m.peer, Membership{Key: f.key})
 		}
+	}
+}
+
+// promoteMembers replicates the selected members as they are once their peer is locked.
+func (t *Table) promoteMembers(promotions *membershipBatch) {
+	for _, p := range promotions.peers {
+		t.updatePeer(p, func(batch *outputBatch) {
+			for _, promotion := range promotions.byPeer[p] {
+				f := t.lockFile(promotion.Key, false)
+				if f == nil {
+					continue
+				}
+				if m := cmp.Or(f.holders.findMember(p), f.downloaders.findMember(p)); m != nil {
+					m.flags |= replicated
+					batch.memberships = append(batch.memberships, t.describeMember(f, *m))
+				}
+				f.mutex.Unlock()
+			}
+		})
 	}
 }
 
@@ -201,11 +256,4 @@ func (b *membershipBatch) addMembership(p *peer, membership Membership) {
 		b.peers = append(b.peers, p)
 	}
 	b.byPeer[p] = append(memberships, membership)
-}
-
-func (t *Table) broadcastMemberships(batch *membershipBatch) {
-	for _, p := range batch.peers {
-		t.ensureDescribed(p)
-		t.broadcastUpdate(Update{Peer: p.id, Memberships: batch.byPeer[p]})
-	}
 }

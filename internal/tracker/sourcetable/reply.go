@@ -2,8 +2,6 @@ package sourcetable
 
 import (
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"pkgswarm/internal/format/discovery"
 )
@@ -23,24 +21,16 @@ type outputBatch struct {
 	spareGrant  *discovery.SpareGrant
 	memberships []Membership
 	queries     map[*tracker][]discovery.FileRequest
-
-	// The input and the output of a cover.
-	seed    uint64
-	demands []demand
+	// grants concern other peers.
+	grants []grant
+	// sources lists the contacts of the reply.
 	sources []*peer
 }
 
-func (t *Table) sendBatches(batches ...*outputBatch) {
-	var replies []*outputBatch
-	for _, batch := range batches {
-		t.sendUpdates(batch)
-		if len(batch.requests) > 0 || len(batch.files) > 0 || batch.spareGrant != nil {
-			t.prepareCover(batch)
-			replies = append(replies, batch)
-		}
-	}
-	t.computeCovers(replies)
-	for _, batch := range replies {
+func (t *Table) sendBatch(batch *outputBatch) {
+	t.sendUpdates(batch)
+	if len(batch.requests) > 0 || len(batch.files) > 0 || batch.spareGrant != nil {
+		t.selectContacts(batch)
 		t.sendReply(batch)
 	}
 }
@@ -56,45 +46,18 @@ func (t *Table) sendUpdates(batch *outputBatch) {
 	}
 }
 
-// prepareCover does the parts of a cover that write to the table. LAN sources come first.
-func (t *Table) prepareCover(batch *outputBatch) {
-	batch.seed, batch.sources = t.config.Random.Uint64(), t.findLANSources(batch.peer, batch.requests)
+// selectContacts fills batch.sources. LAN sources come first.
+func (t *Table) selectContacts(batch *outputBatch) {
+	if len(batch.requests) > 0 {
+		batch.sources = t.findLANSources(batch.peer, batch.requests)
+	}
 	if batch.peer.local.sharing == discovery.SharingLAN {
 		return
 	}
 	t.appendBridge(batch)
-	batch.demands = make([]demand, 0, len(batch.requests))
-	for _, request := range batch.requests {
-		if f := t.findFile(request.Key); f != nil && request.SourceCount > 0 {
-			sourceCount := min(request.SourceCount, TargetContactCount)
-			if !request.Relay {
-				sourceCount = max(sourceCount-t.estimateDownloadingNeighbors(f, batch.peer), 1)
-			}
-			batch.demands = append(batch.demands, demand{
-				file: f, isRelay: request.Relay, size: request.Size, sourceCount: sourceCount,
-			})
-		}
-	}
-}
-
-// computeCovers uses the calling goroutine as the first worker, so one batch starts no goroutine.
-func (t *Table) computeCovers(batches []*outputBatch) {
-	workerCount := max(min(t.config.WorkerCount, len(batches)), 1)
-	for len(t.covers) < workerCount {
-		t.covers = append(t.covers, newCover(t))
-	}
-	var takenCount atomic.Int64
-	runWorker := func(c *cover) {
-		for count := takenCount.Add(1); count <= int64(len(batches)); count = takenCount.Add(1) {
-			c.selectSources(batches[count-1])
-		}
-	}
-	var workers sync.WaitGroup
-	for _, c := range t.covers[1:workerCount] {
-		workers.Go(func() { runWorker(c) })
-	}
-	runWorker(t.covers[0])
-	workers.Wait()
+	c := t.covers.Get().(*cover)
+	defer t.covers.Put(c)
+	c.selectSources(batch)
 }
 
 func (t *Table) sendReply(batch *outputBatch) {
@@ -106,16 +69,16 @@ func (t *Table) sendReply(batch *outputBatch) {
 		if slices.Contains(knownPeers, source.id) {
 			continue
 		}
-		contact, _ := source.buildContact(p)
+		contact, _ := source.describe().buildContact(p.describe())
 		contacts, knownPeers = append(contacts, contact), append(knownPeers, source.id)
-		source.addReferrals(t.now, 1)
+		source.addReferrals(t.readTime(), 1)
 		if source.home != nil {
 			// The other trackers give out a replicated member too.
-			source.addReferrals(t.now, len(t.trackers))
+			source.addReferrals(t.readTime(), len(t.trackers))
 		}
 	}
-	p.addReferrals(t.now, len(contacts))
-	t.statistics.ContactsTotal += uint64(len(contacts))
+	p.addReferrals(t.readTime(), len(contacts))
+	t.counters.contacts.Add(uint64(len(contacts)))
 	local.knownPeers = knownPeers[max(len(knownPeers)-2*MaxContactCount, 0):]
 	if len(local.queries) == 0 {
 		local.queries, local.knownPeers = nil, nil
@@ -125,12 +88,15 @@ func (t *Table) sendReply(batch *outputBatch) {
 
 // findLANSources returns the peers on p's LAN that probably hold or download a requested file.
 func (t *Table) findLANSources(p *peer, requests []discovery.FileRequest) []*peer {
-	group := t.addressGroups[p.addressGroup()]
-	if !p.hasLANAddress || len(group) < 2 {
+	lan := p.describe().lan
+	if lan == nil || lan.group.size.Load() < 2 {
 		return nil
 	}
+	t.peersMutex.RLock()
+	defer t.peersMutex.RUnlock()
+	group := lan.group.members
 	var sources []*peer
-	firstIndex := t.config.Random.IntN(len(group))
+	firstIndex := t.random.IntN(len(group))
 	for offset := 0; offset < min(len(group), maxLANScanCount) && len(sources) < maxLANContactCount; offset++ {
 		other := group[(firstIndex+offset)%len(group)]
 		hasFile := func(request discovery.FileRequest) bool {

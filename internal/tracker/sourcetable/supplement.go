@@ -55,7 +55,9 @@ func (b *supplementBudget) readBytes(now time.Duration) float64 {
 
 // StartGeneration drops the credit that earlier generations have left, unless clients still wait.
 func (t *Table) StartGeneration() {
-	for _, p := range t.peerList {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, p := range t.listPeers() {
 		p.local.creditedBytes, p.local.supplementBytes = 0, 0
 	}
 	if t.spare.waitingCount == 0 {
@@ -63,12 +65,18 @@ func (t *Table) StartGeneration() {
 	}
 }
 
-func (t *Table) applyBudgetChange(change BudgetChange) {
+func (t *Table) receiveBudgetChange(change BudgetChange) {
 	if change != (BudgetChange{}) {
-		t.supplements.addBytes(t.now, change.Bytes)
-		t.spare.tokens = t.readSpareTokens() - float64(max(change.SpareBytes, 0))
-		t.spare.updatedAt = t.now
+		t.budgetMutex.Lock()
+		defer t.budgetMutex.Unlock()
+		t.applyBudgetChange(change)
 	}
+}
+
+func (t *Table) applyBudgetChange(change BudgetChange) {
+	t.supplements.addBytes(t.readTime(), change.Bytes)
+	t.spare.tokens = t.readSpareTokens() - float64(max(change.SpareBytes, 0))
+	t.spare.updatedAt = t.readTime()
 }
 
 func (t *Table) shareBudgetChange(change BudgetChange) {
@@ -82,6 +90,8 @@ func (t *Table) shareBudgetChange(change BudgetChange) {
 func (t *Table) creditFirstLease(p *peer, size int64) {
 	credit := min(int64(firstLeaseShare*float64(size)), maxPeerCredit-p.local.creditedBytes)
 	p.local.creditedBytes += credit
+	t.budgetMutex.Lock()
+	defer t.budgetMutex.Unlock()
 	t.supplements.unsharedCredit += credit
 }
 
@@ -91,12 +101,19 @@ func computeSupplementSize(request discovery.FileRequest) int64 {
 
 // mayAskForSupplement keeps one peer from taking more than two thirds of the budget.
 func (t *Table) mayAskForSupplement(p *peer) bool {
-	return float64(p.local.supplementBytes) <= 2*t.supplements.readBytes(t.now)
+	t.budgetMutex.Lock()
+	defer t.budgetMutex.Unlock()
+	return float64(p.local.supplementBytes) <= 2*t.supplements.readBytes(t.readTime())
 }
 
 func (t *Table) takeSupplement(request discovery.FileRequest) bool {
+	if !request.Slow || t.isStarting(request.Key) {
+		return false
+	}
+	t.budgetMutex.Lock()
+	defer t.budgetMutex.Unlock()
 	size := computeSupplementSize(request)
-	if !request.Slow || t.isRecovering(request.Key) || t.supplements.readBytes(t.now) < float64(size) {
+	if t.supplements.readBytes(t.readTime()) < float64(size) {
 		return false
 	}
 	change := BudgetChange{Bytes: -size}
@@ -104,7 +121,7 @@ func (t *Table) takeSupplement(request discovery.FileRequest) bool {
 		change.SpareBytes = size
 	}
 	t.shareBudgetChange(change)
-	t.statistics.SupplementaryLeasesTotal++
+	t.counters.supplementaryLeases.Add(1)
 	return true
 }
 

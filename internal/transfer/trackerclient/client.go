@@ -8,6 +8,7 @@ import (
 	"context"
 	"iter"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -37,8 +38,8 @@ const (
 const (
 	// connectRequestDelay batches the connect requests that one reply causes.
 	connectRequestDelay = 2 * time.Millisecond
-	// reportDelay lets a report share a packet with the next announce.
-	reportDelay = time.Second
+	// minReportDelay lets a report share a packet with the next announce.
+	minReportDelay = time.Second
 )
 
 // Config configures a [Client]. Callbacks are required unless stated otherwise. The On
@@ -70,6 +71,7 @@ type Config struct {
 
 	// OnState receives the parts of the tracker's signed state that the peer lacks.
 	OnState func(encodedState []byte)
+	// OnReply also receives the swarm's size, before OnState, and the time until the next dial in a large swarm.
 	OnReply func(discovery.Reply)
 	// OnConnect is called for every new connection, after OnState, and again when
 	// the tracker has proved the peer reachable. The caller must repeat its requests.
@@ -112,10 +114,17 @@ type Client struct {
 	trackers []index.Tracker
 	settings settings
 	// current is nil while no connection is established.
-	current        *connection
-	status         Status
-	lastRequestAt  time.Time
-	connectTargets []uint64
+	current *connection
+	status  Status
+	// lastDemandAt is like lastRequestAt, without background requests.
+	lastRequestAt, lastDemandAt time.Time
+	// isWaiting repeats the last wait report since a connection was established.
+	isWaiting bool
+	// isDemanded is set while a caller waits for the next connection.
+	isDemanded bool
+	// hasLostConnection is set from the failure of a connection until the next one.
+	hasLostConnection bool
+	connectTargets    []uint64
 	// trackerPeerCount is the last peer count that a tracker has reported.
 	trackerPeerCount int
 	// isDisconnected is set from OnDisconnect until the next OnConnect.
@@ -195,20 +204,29 @@ func (c *Client) SwarmSize() int {
 func (c *Client) Announce(announce discovery.Announce) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if announce.Wait != nil {
+		c.isWaiting = announce.Wait.IsWaiting
+	}
 	if len(announce.Requests) > 0 {
-		c.demandResponseLocked()
+		c.expectResponseLocked(!announce.IsBackground)
+	} else if announce.Wait != nil && c.isWaiting && c.current == nil {
+		c.expectResponseLocked(true)
 	}
 	if c.current != nil {
 		c.current.sendAnnounce(announce)
 	}
 }
 
-// demandResponseLocked starts the response timeout, or else speeds up the failover.
-func (c *Client) demandResponseLocked() {
+// expectResponseLocked starts the response timeout, or else speeds up the failover.
+func (c *Client) expectResponseLocked(isAwaited bool) {
 	c.lastRequestAt = time.Now()
+	if isAwaited {
+		c.lastDemandAt = c.lastRequestAt
+	}
 	if c.current != nil {
 		c.current.stream.ExpectResponse()
 	} else if !c.isDisconnected {
+		c.isDemanded = c.isDemanded || isAwaited
 		notify.SendSignal(c.demanded)
 	}
 }
@@ -235,8 +253,9 @@ func (c *Client) flushConnectRequests() {
 
 // NotifyStateChanged reports the current results of StateVersion, Generation and DownloadedBytes to the tracker.
 func (c *Client) NotifyStateChanged() {
-	c.sendMessage(&trackerpb.ClientMessage{Report: c.buildReport(), DownloadedBytes: c.takeUnreportedBytes()},
-		reportDelay)
+	// Every peer reports each new head.
+	delay := minReportDelay + rand.N(1+c.computeReconnectWindow())
+	c.sendMessage(&trackerpb.ClientMessage{Report: c.buildReport(), DownloadedBytes: c.takeUnreportedBytes()}, delay)
 }
 
 func (c *Client) sendMessage(message *trackerpb.ClientMessage, maxDelay time.Duration) {

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/trackerwire"
@@ -43,6 +42,8 @@ type connection struct {
 	// requestedPingNumber exceeds pingCount while a ping waits for the rate limit.
 	requestedPingNumber uint64
 	mayBeBehind         bool
+	// awaitedKeys holds the files whose replies a client waits for.
+	awaitedKeys map[index.BlobKey]struct{}
 	// backlog holds the sorted keys that remain to be announced.
 	backlog []index.BlobKey
 }
@@ -53,6 +54,14 @@ func (conn *connection) sendAnnounce(announce discovery.Announce) {
 		conn.backlog = slices.DeleteFunc(conn.backlog, func(key index.BlobKey) bool {
 			return containsKey(removedKeys, key)
 		})
+	}
+	if !announce.IsBackground && len(announce.Requests) > 0 {
+		if conn.awaitedKeys == nil {
+			conn.awaitedKeys = map[index.BlobKey]struct{}{}
+		}
+		for _, request := range announce.Requests {
+			conn.awaitedKeys[request.Key] = struct{}{}
+		}
 	}
 	for _, message := range trackerwire.EncodeAnnounce(announce) {
 		conn.stream.Send(message, 0)
@@ -66,9 +75,9 @@ func containsKey(sortedKeys []index.BlobKey, key index.BlobKey) bool {
 
 // serveConnection makes conn the current connection until it fails or is
 // replaced. It returns the replacement, if any.
-func (c *Client) serveConnection(ctx context.Context, conn *connection) *connection {
+func (c *Client) serveConnection(ctx context.Context, conn *connection, hasNewSelector bool) *connection {
 	c.mutex.Lock()
-	c.current = conn
+	c.current, c.isDemanded, c.isWaiting, c.hasLostConnection = conn, false, false, false
 	c.mutex.Unlock()
 	if !proto.Equal(conn.report, c.buildReport()) {
 		c.NotifyStateChanged()
@@ -86,7 +95,7 @@ func (c *Client) serveConnection(ctx context.Context, conn *connection) *connect
 		cancel()
 		receiveResult <- err
 	}()
-	replacement := c.maintainConnection(connectionContext, conn)
+	replacement := c.maintainConnection(connectionContext, conn, hasNewSelector)
 	conn.stream.Close()
 	if err := <-receiveResult; replacement == nil && ctx.Err() == nil {
 		c.config.Logger.Info("tracker connection ended", "tracker", conn.tracker.Address, "error", err)
@@ -95,14 +104,17 @@ func (c *Client) serveConnection(ctx context.Context, conn *connection) *connect
 	defer c.mutex.Unlock()
 	c.current = replacement
 	if replacement == nil {
-		c.status = Status{}
+		c.status, c.hasLostConnection = Status{}, true
+		c.isDemanded = conn.settings != c.settings || len(conn.awaitedKeys) > 0 || conn.pongCount < conn.requestedPingNumber
 	}
 	return replacement
 }
 
 // maintainConnection sends the backlog and pings until ctx is canceled or conn
 // is obsolete. It returns a connection to a better tracker if it has made one.
-func (c *Client) maintainConnection(ctx context.Context, conn *connection) (replacement *connection) {
+func (c *Client) maintainConnection(
+	ctx context.Context, conn *connection, hasNewSelector bool,
+) (replacement *connection) {
 	dialContext, cancel := context.WithCancel(ctx)
 	var migration chan dialResult
 	defer func() {
@@ -118,8 +130,13 @@ func (c *Client) maintainConnection(ctx context.Context, conn *connection) (repl
 			go c.sendDialResult(dialContext, trackers[0], migration)
 		}
 	}
-	if conn.selector != uint64(c.config.Identity.ID()) {
+	// A peer meets its LAN at the preferred tracker. After a failover, that costs as much as the failover did.
+	var lanMigrationTimer <-chan time.Time
+	if hasNewSelector {
 		startMigration()
+	} else if conn.selector != uint64(c.config.Identity.ID()) {
+		window := c.computeReconnectWindow()
+		lanMigrationTimer = time.After(window + rand.N(1+window))
 	}
 	keepaliveTicks := time.Tick(trackerwire.KeepaliveInterval - rand.N(trackerwire.KeepaliveInterval/4))
 	migrationTicks := time.Tick(migrationInterval/2 + rand.N(migrationInterval))
@@ -142,6 +159,8 @@ func (c *Client) maintainConnection(ctx context.Context, conn *connection) (repl
 		case <-backlogTimer:
 			backlogTimer = nil
 			c.sendBacklogChunk(conn)
+		case <-lanMigrationTimer:
+			startMigration()
 		case <-migrationTicks:
 			if !c.isActive() {
 				startMigration()
@@ -158,15 +177,9 @@ func (c *Client) maintainConnection(ctx context.Context, conn *connection) (repl
 func (c *Client) isObsolete(conn *connection) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if conn.settings == c.settings && slices.ContainsFunc(c.trackers, func(tracker index.Tracker) bool {
+	return conn.settings != c.settings || !slices.ContainsFunc(c.trackers, func(tracker index.Tracker) bool {
 		return tracker.PublicKey == conn.tracker.PublicKey
-	}) {
-		return false
-	}
-	if conn.settings != c.settings {
-		notify.SendSignal(c.demanded)
-	}
-	return true
+	})
 }
 
 // sendBacklogChunk announces held keys. Each chunk waits for the pong of the
@@ -206,6 +219,7 @@ func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessag
 		c.mutex.Unlock()
 	}
 	if len(message.State) > 0 {
+		c.config.OnReply(discovery.Reply{SwarmSize: c.SwarmSize()})
 		c.config.OnState(message.State)
 	}
 	c.sendMissingStates(conn, message)
@@ -222,11 +236,13 @@ func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessag
 		c.config.OnConnect(self)
 		c.answers.NotifyAll()
 	}
-	if message.Files != nil || len(message.Contacts) > 0 || message.SpareGrant != nil {
+	if message.Files != nil || len(message.Contacts) > 0 || message.SpareGrant != nil ||
+		message.RetryAfterMilliseconds > 0 {
 		reply, err := trackerwire.DecodeReply(message)
 		if err != nil {
 			return err
 		}
+		c.recordAnswers(conn, reply.Files)
 		c.config.OnReply(reply)
 	}
 	if message.ConnectRequest != nil {
@@ -246,6 +262,17 @@ func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessag
 		c.handlePong(conn, message.MayBeBehind)
 	}
 	return nil
+}
+
+func (c *Client) recordAnswers(conn *connection, files []discovery.FileReply) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, file := range files {
+		delete(conn.awaitedKeys, file.Key)
+	}
+	if len(conn.awaitedKeys) == 0 {
+		conn.awaitedKeys = nil
+	}
 }
 
 // announceRefill announces those of sortedKeys that the peer holds.

@@ -63,6 +63,7 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 		tracker: tracker, settings: c.settings, selector: uint64(c.config.Identity.ID()),
 		stream: stream, pongs: make(chan struct{}, 1),
 	}
+	isReconnection := c.hasLostConnection
 	c.mutex.Unlock()
 	defer context.AfterFunc(ctx, conn.stream.Close)()
 
@@ -73,6 +74,7 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 		Region:       c.config.Region,
 		LocalAddress: trackerwire.AppendAddress(nil, netip.AddrPortFrom(localAddress, c.config.ListenPort)),
 
+		IsReconnection:    isReconnection,
 		CountsGenerations: true,
 		ProtocolVersion:   wire.ProtocolVersion,
 	}

@@ -21,14 +21,11 @@ const (
 	disconnectTimeout = 4 * time.Second
 	// activityTimeout is the time after its last request for which a peer counts as active.
 	activityTimeout = 10 * time.Second
-	// After the loss of a tracker, active peers reconnect before idle ones.
-	activeFailoverJitter  = 100 * time.Millisecond
-	minIdleFailoverJitter = 4 * time.Second
-	maxIdleFailoverJitter = time.Minute
-	// idleFailoverRate is the number of a tracker's idle peers that reconnect per second. Each costs a
-	// survivor about 1 ms of CPU time, for its handshake and its reachability test.
-	idleFailoverRate = 2000
-	// The pause between rounds of dials doubles from minRetryInterval to maxRetryInterval.
+	// minFailoverJitter spreads the reconnections for which clients wait.
+	minFailoverJitter = 100 * time.Millisecond
+	// minReportedDelay is the length from which a pause between connections is reported as a retry time.
+	minReportedDelay = time.Second
+	// The pause between rounds of dials doubles from minRetryInterval to maxRetryInterval, unless the swarm is large.
 	minRetryInterval = 200 * time.Millisecond
 	maxRetryInterval = 5 * time.Second
 	// stableDuration is the lifetime of a connection that resets the pause.
@@ -52,8 +49,9 @@ func (c *Client) Run(ctx context.Context) error {
 		}
 		connectedAt := time.Now()
 		for conn != nil {
+			hasNewSelector := selector != conn.selector
 			selector, failedTracker = conn.selector, conn.tracker
-			conn = c.serveConnection(ctx, conn)
+			conn = c.serveConnection(ctx, conn, hasNewSelector)
 		}
 		if time.Since(connectedAt) >= stableDuration {
 			failureCount = 0
@@ -61,31 +59,71 @@ func (c *Client) Run(ctx context.Context) error {
 			continue
 		}
 		failureCount++
-		waitForSignal(ctx, c.changed, retryPolicy.ComputeDelay(failureCount))
+		c.waitForNextRound(ctx, retryPolicy.ComputeDelay(failureCount))
 	}
 	return nil
 }
 
-// waitForFailover spreads the reconnections of a failed tracker's peers over time.
+// waitForFailover spreads the reconnections of a failed tracker's peers over time. A request shortens the wait.
 func (c *Client) waitForFailover(ctx context.Context) {
-	c.mutex.Lock()
-	jitter := computeIdleFailoverJitter(c.trackerPeerCount)
-	c.mutex.Unlock()
-	if c.isActive() {
-		jitter = activeFailoverJitter
+	lostAt, fraction := time.Now(), rand.Float64()
+	for isFirst := true; ctx.Err() == nil; isFirst = false {
+		delay := time.Until(lostAt.Add(time.Duration(fraction * float64(c.selectFailoverWindow()))))
+		if delay <= 0 {
+			return
+		}
+		if isFirst {
+			c.reportRetryTime(delay)
+		}
+		waitForSignal(ctx, c.demanded, delay)
 	}
-	waitForSignal(ctx, c.demanded, rand.N(jitter))
 }
 
-func computeIdleFailoverJitter(trackerPeerCount int) time.Duration {
-	return min(max(time.Duration(trackerPeerCount)*time.Second/idleFailoverRate, minIdleFailoverJitter),
-		maxIdleFailoverJitter)
+func (c *Client) selectFailoverWindow() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.isDemanded:
+		return minFailoverJitter
+	case c.isActiveLocked():
+		return max(discovery.ComputeReconnectWindow(c.trackerPeerCount), minFailoverJitter)
+	}
+	return discovery.ComputeIdleReconnectWindow(c.trackerPeerCount)
+}
+
+// waitForNextRound pauses for delay. In a large swarm, a peer for which no client waits pauses longer.
+func (c *Client) waitForNextRound(ctx context.Context, delay time.Duration) {
+	c.mutex.Lock()
+	isAwaited := c.isWaiting || time.Since(c.lastDemandAt) < activityTimeout
+	c.mutex.Unlock()
+	if !isAwaited {
+		delay = max(delay, backoff.AddJitter(c.computeReconnectWindow()))
+	}
+	c.reportRetryTime(delay)
+	waitForSignal(ctx, c.changed, delay)
+}
+
+func (c *Client) computeReconnectWindow() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return discovery.ComputeReconnectWindow(c.trackerPeerCount)
+}
+
+// reportRetryTime keeps the background downloads of a large swarm from the servers until the next dial.
+func (c *Client) reportRetryTime(delay time.Duration) {
+	if c.computeReconnectWindow() >= minReportedDelay {
+		c.config.OnReply(discovery.Reply{RetryAfter: delay})
+	}
 }
 
 func (c *Client) isActive() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return time.Since(c.lastRequestAt) < activityTimeout
+	return c.isActiveLocked()
+}
+
+func (c *Client) isActiveLocked() bool {
+	return c.isWaiting || time.Since(c.lastRequestAt) < activityTimeout
 }
 
 func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) {

@@ -29,7 +29,7 @@ var (
 func (c *Client) Synchronize(ctx context.Context) error {
 	c.mutex.Lock()
 	failureCount := c.failureCount
-	c.demandResponseLocked()
+	c.expectResponseLocked(true)
 	if c.isDisconnected {
 		notify.SendSignal(c.changed) // This ends the pause between two rounds.
 	}

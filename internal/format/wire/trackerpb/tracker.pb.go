@@ -46,8 +46,10 @@ type ClientMessage struct {
 	PunchOutcome   uint32          `protobuf:"varint,13,opt,name=punch_outcome,json=punchOutcome,proto3" json:"punch_outcome,omitempty"`
 	WaitReport     *WaitReport     `protobuf:"bytes,12,opt,name=wait_report,json=waitReport,proto3" json:"wait_report,omitempty"`
 	LateDeltaQuery *LateDeltaQuery `protobuf:"bytes,40,opt,name=late_delta_query,json=lateDeltaQuery,proto3" json:"late_delta_query,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// No client awaits the requests, so the tracker may answer them with retry_after_milliseconds instead.
+	IsBackground  bool `protobuf:"varint,11,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClientMessage) Reset() {
@@ -176,6 +178,13 @@ func (x *ClientMessage) GetLateDeltaQuery() *LateDeltaQuery {
 		return x.LateDeltaQuery
 	}
 	return nil
+}
+
+func (x *ClientMessage) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
 }
 
 // WaitReport states whether a client waits for the sender's downloads.
@@ -370,10 +379,12 @@ type Profile struct {
 	// A public IPv6 address of a peer that is connected through IPv4.
 	Ipv6Address []byte `protobuf:"bytes,5,opt,name=ipv6_address,json=ipv6Address,proto3" json:"ipv6_address,omitempty"`
 	// Always set. Without it, a tracker of protocol version 0 suppresses jumps of the generation for 30 days.
-	CountsGenerations bool   `protobuf:"varint,6,opt,name=counts_generations,json=countsGenerations,proto3" json:"counts_generations,omitempty"`
-	ProtocolVersion   uint32 `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	CountsGenerations bool `protobuf:"varint,6,opt,name=counts_generations,json=countsGenerations,proto3" json:"counts_generations,omitempty"`
+	// The peer has lost its previous connection to a tracker.
+	IsReconnection  bool   `protobuf:"varint,7,opt,name=is_reconnection,json=isReconnection,proto3" json:"is_reconnection,omitempty"`
+	ProtocolVersion uint32 `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Profile) Reset() {
@@ -444,6 +455,13 @@ func (x *Profile) GetIpv6Address() []byte {
 func (x *Profile) GetCountsGenerations() bool {
 	if x != nil {
 		return x.CountsGenerations
+	}
+	return false
+}
+
+func (x *Profile) GetIsReconnection() bool {
+	if x != nil {
+		return x.IsReconnection
 	}
 	return false
 }
@@ -667,6 +685,8 @@ type ServerMessage struct {
 	Pong       bool     `protobuf:"varint,7,opt,name=pong,proto3" json:"pong,omitempty"`
 	// The number of the tracker's peers. It accompanies the first message, each state and each pong.
 	PeerCount uint32 `protobuf:"varint,8,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
+	// The tracker has dropped background requests. The peer sends none for this time, and then repeats them.
+	RetryAfterMilliseconds uint32 `protobuf:"varint,9,opt,name=retry_after_milliseconds,json=retryAfterMilliseconds,proto3" json:"retry_after_milliseconds,omitempty"`
 	// The version of the tracker's signed state. It accompanies peer_count.
 	StateVersion []byte `protobuf:"bytes,15,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	// The hash of the tracker's head, if any. It accompanies the first message.
@@ -763,6 +783,13 @@ func (x *ServerMessage) GetPong() bool {
 func (x *ServerMessage) GetPeerCount() uint32 {
 	if x != nil {
 		return x.PeerCount
+	}
+	return 0
+}
+
+func (x *ServerMessage) GetRetryAfterMilliseconds() uint32 {
+	if x != nil {
+		return x.RetryAfterMilliseconds
 	}
 	return 0
 }
@@ -1347,7 +1374,7 @@ var File_trackerpb_tracker_proto protoreflect.FileDescriptor
 
 const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
-	"\x17trackerpb/tracker.proto\x12\x10pkgswarm.tracker\"\x88\x05\n" +
+	"\x17trackerpb/tracker.proto\x12\x10pkgswarm.tracker\"\xad\x05\n" +
 	"\rClientMessage\x123\n" +
 	"\aprofile\x18\x01 \x01(\v2\x19.pkgswarm.tracker.ProfileR\aprofile\x120\n" +
 	"\x06report\x18\x02 \x01(\v2\x18.pkgswarm.tracker.ReportR\x06report\x12!\n" +
@@ -1365,7 +1392,8 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\rpunch_outcome\x18\r \x01(\rR\fpunchOutcome\x12=\n" +
 	"\vwait_report\x18\f \x01(\v2\x1c.pkgswarm.tracker.WaitReportR\n" +
 	"waitReport\x12J\n" +
-	"\x10late_delta_query\x18( \x01(\v2 .pkgswarm.tracker.LateDeltaQueryR\x0elateDeltaQuery\"b\n" +
+	"\x10late_delta_query\x18( \x01(\v2 .pkgswarm.tracker.LateDeltaQueryR\x0elateDeltaQuery\x12#\n" +
+	"\ris_background\x18\v \x01(\bR\fisBackground\"b\n" +
 	"\n" +
 	"WaitReport\x12\x1d\n" +
 	"\n" +
@@ -1382,7 +1410,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"from_peers\x18\x01 \x01(\x04R\tfromPeers\x12!\n" +
 	"\ffrom_mirrors\x18\x02 \x01(\x04R\vfromMirrors\x12\x1f\n" +
 	"\vfrom_origin\x18\x03 \x01(\x04R\n" +
-	"fromOrigin\"\xfe\x01\n" +
+	"fromOrigin\"\xa7\x02\n" +
 	"\aProfile\x12\x1f\n" +
 	"\vlisten_port\x18\x01 \x01(\rR\n" +
 	"listenPort\x12\x18\n" +
@@ -1390,7 +1418,8 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12#\n" +
 	"\rlocal_address\x18\x04 \x01(\fR\flocalAddress\x12!\n" +
 	"\fipv6_address\x18\x05 \x01(\fR\vipv6Address\x12-\n" +
-	"\x12counts_generations\x18\x06 \x01(\bR\x11countsGenerations\x12)\n" +
+	"\x12counts_generations\x18\x06 \x01(\bR\x11countsGenerations\x12'\n" +
+	"\x0fis_reconnection\x18\a \x01(\bR\x0eisReconnection\x12)\n" +
 	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\"M\n" +
 	"\x06Report\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\fR\fstateVersion\x12\x1e\n" +
@@ -1407,7 +1436,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x11downloader_counts\x18\x03 \x03(\rR\x10downloaderCounts\x12\x1f\n" +
 	"\vlease_bytes\x18\x04 \x03(\x04R\n" +
 	"leaseBytes\x12%\n" +
-	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\x96\x04\n" +
+	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\xd0\x04\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\fR\x04self\x12\x1a\n" +
@@ -1418,7 +1447,8 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"refillKeys\x12\x12\n" +
 	"\x04pong\x18\a \x01(\bR\x04pong\x12\x1d\n" +
 	"\n" +
-	"peer_count\x18\b \x01(\rR\tpeerCount\x12#\n" +
+	"peer_count\x18\b \x01(\rR\tpeerCount\x128\n" +
+	"\x18retry_after_milliseconds\x18\t \x01(\rR\x16retryAfterMilliseconds\x12#\n" +
 	"\rstate_version\x18\x0f \x01(\fR\fstateVersion\x12\x1b\n" +
 	"\thead_hash\x18\x10 \x01(\fR\bheadHash\x12\"\n" +
 	"\rmay_be_behind\x18\x14 \x01(\bR\vmayBeBehind\x12=\n" +

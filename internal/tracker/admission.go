@@ -1,0 +1,99 @@
+package tracker
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/trackerwire"
+)
+
+const (
+	// A tracker is busy if it has used more than maxUtilization of its cores during the last utilizationInterval,
+	// or if more than maxQueueLengthPerCore announces for each core wait for the table.
+	maxUtilization        = 0.7
+	utilizationInterval   = 50 * time.Millisecond
+	maxQueueLengthPerCore = 32
+	// Shed work returns after minRetryDelay at the earliest, at retryRatePerCore per second.
+	minRetryDelay    = time.Second
+	retryRatePerCore = 250
+)
+
+// admission keeps a tracker's cores for the announces that clients await. It is safe for concurrent use.
+type admission struct {
+	coreCount int
+	// now reads a monotonic clock, and readCPUTime that of the process.
+	now, readCPUTime func() time.Duration
+	// slots limits the concurrent announces. It leaves a core to read and to acknowledge the others.
+	slots       chan struct{}
+	queueLength atomic.Int64
+	shedCount   atomic.Uint64
+
+	mutex                    sync.Mutex
+	measuredAt, measuredTime time.Duration
+	utilization              float64
+	// nextRetryAt is the end of the schedule of shed work.
+	nextRetryAt time.Duration
+}
+
+func newAdmission(coreCount int, now, readCPUTime func() time.Duration) *admission {
+	return &admission{
+		coreCount: coreCount, now: now, readCPUTime: readCPUTime, slots: make(chan struct{}, max(coreCount-1, 1)),
+		measuredAt: now(), measuredTime: readCPUTime(),
+	}
+}
+
+func readProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// isBusy reports whether work that no client awaits must be shed. The queue also shows a host that withholds cores.
+func (a *admission) isBusy() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if now := a.now(); now-a.measuredAt >= utilizationInterval {
+		cpuTime := a.readCPUTime()
+		a.utilization = float64(cpuTime-a.measuredTime) / float64(now-a.measuredAt) / float64(a.coreCount)
+		a.measuredAt, a.measuredTime = now, cpuTime
+	}
+	return a.utilization > maxUtilization || a.queueLength.Load() > int64(maxQueueLengthPerCore*a.coreCount)
+}
+
+// reserveRetryDelay returns the time after which one item of shed work returns. It grows with their number.
+func (a *admission) reserveRetryDelay() time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	now := a.now()
+	a.nextRetryAt = max(a.nextRetryAt+time.Second/time.Duration(retryRatePerCore*a.coreCount), now+minRetryDelay)
+	if a.nextRetryAt > now+discovery.MaxRetryDelay {
+		// The schedule is full, so it gets a second pass.
+		a.nextRetryAt = now + minRetryDelay
+	}
+	return a.nextRetryAt - now
+}
+
+// acquireSlot waits for a slot, and calls acknowledge if that takes long. A peer that took
+// a busy tracker for a failed one would add a handshake and all its keys to the load.
+func (a *admission) acquireSlot(ctx context.Context, acknowledge func()) error {
+	select {
+	case a.slots <- struct{}{}:
+		return nil
+	default:
+	}
+	a.queueLength.Add(1)
+	defer a.queueLength.Add(-1)
+	defer time.AfterFunc(trackerwire.ResponseTimeout/4, acknowledge).Stop()
+	select {
+	case a.slots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (a *admission) releaseSlot() { <-a.slots }

@@ -1,0 +1,91 @@
+package tracker
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/testing/testcheck"
+	"pkgswarm/internal/transfer/trackerclient"
+)
+
+func TestBusyTrackerShedsOnlyBackgroundRequests(t *testing.T) {
+	t.Parallel()
+	_, trackers := startTrackers(t, 1)
+	tracker := trackers[0]
+	p := startPeer(t, tracker, trackerclient.Config{})
+	background := discovery.Announce{
+		Requests: []discovery.FileRequest{{Key: 50, Size: 1}}, Completed: []index.BlobKey{60}, IsBackground: true,
+	}
+	const longQueue = 1 << 30
+	tracker.admission.queueLength.Add(longQueue)
+	p.Announce(background)
+	if reply := receiveValue(t, p.replies); reply.RetryAfter < minRetryDelay || len(reply.Files) > 0 {
+		t.Errorf("background request at a busy tracker: expected only a retry time, actual %+v", reply)
+	}
+	if leaseCount, _ := p.requestFiles(t, 2); leaseCount != 2 {
+		t.Errorf("leases for a waiting client: expected 2, actual %d", leaseCount)
+	}
+	if status := tracker.buildStatus(); status.ShedAnnouncesTotal != 1 || tracker.table.CountHolders(60) != 1 {
+		t.Errorf("expected one shed announce whose completion counts, actual %+v", status)
+	}
+	tracker.admission.queueLength.Add(-longQueue)
+	// Other tests may load this process.
+	waitForStatus(t, func() discovery.Reply {
+		p.Announce(background)
+		return receiveValue(t, p.replies)
+	}, func(reply discovery.Reply) bool { return len(reply.Files) == 1 })
+}
+
+func TestTrackerIsBusyWhileItUsesMostOfItsCores(t *testing.T) {
+	const coreCount = 8
+	var now, cpuTime time.Duration
+	a := newAdmission(coreCount, func() time.Duration { return now }, func() time.Duration { return cpuTime })
+	for _, step := range []struct {
+		usedCoreCount int
+		expected      bool
+	}{{5, false}, {6, true}, {8, true}, {1, false}} {
+		now, cpuTime = now+utilizationInterval, cpuTime+time.Duration(step.usedCoreCount)*utilizationInterval
+		if actual := a.isBusy(); actual != step.expected {
+			t.Errorf("%d of %d cores: expected busy %t, actual %t", step.usedCoreCount, coreCount, step.expected, actual)
+		}
+	}
+}
+
+func TestShedWorkReturnsAtALimitedRate(t *testing.T) {
+	const coreCount, secondCount = 2, 20
+	readZero := func() time.Duration { return 0 }
+	a := newAdmission(coreCount, readZero, readZero)
+	countsBySecond := map[time.Duration]int{}
+	for range secondCount * coreCount * retryRatePerCore {
+		countsBySecond[a.reserveRetryDelay()/time.Second]++
+	}
+	for second := range time.Duration(secondCount) {
+		if actual := countsBySecond[second+1]; actual != coreCount*retryRatePerCore {
+			t.Errorf("retries in second %d: expected %d, actual %d", second+1, coreCount*retryRatePerCore, actual)
+		}
+	}
+	for range 1_000_000 {
+		if delay := a.reserveRetryDelay(); delay < minRetryDelay || delay > discovery.MaxRetryDelay {
+			t.Fatalf("expected a delay of %v to %v, actual %v", minRetryDelay, discovery.MaxRetryDelay, delay)
+		}
+	}
+}
+
+func TestQueuedAnnounceIsAcknowledgedBeforeThePeerTimesOut(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		readZero := func() time.Duration { return 0 }
+		a := newAdmission(1, readZero, readZero)
+		var acknowledgementCount atomic.Int32
+		acknowledge := func() { acknowledgementCount.Add(1) }
+		testcheck.RequireNoError(t, a.acquireSlot(t.Context(), acknowledge))
+		time.AfterFunc(trackerwire.ResponseTimeout/2, a.releaseSlot)
+		testcheck.RequireNoError(t, a.acquireSlot(t.Context(), acknowledge))
+		if actual := acknowledgementCount.Load(); actual != 1 {
+			t.Errorf("acknowledgements of an immediate and a queued announce: expected 1, actual %d", actual)
+		}
+	})
+}
