@@ -48,6 +48,6 @@ func (s *Scheduler) maintainPunches() {
 	if p.outcome == discovery.PunchesUnknown && len(p.pending) >= minFailedPunchCount &&
 		s.now-p.filledAt > stallThreshold {
 		p.outcome = discovery.PunchesFail
-		s.repeatRequests()
+		s.repeatRequests(func(*download) bool { return true })
 	}
 }

@@ -169,7 +169,7 @@ func (s *Scheduler) processStartQueue() {
 		d.background.isReported = s.isBackground(d)
 		s.startIndexMirrorDelay(d)
 		s.subscribeAtNeighbors(d)
-		s.requestSources(d, s.countInitialSources(d), false)
+		s.startRequest(d)
 		d.level = s.computeLevel(d)
 	}
 	s.startQueue = nil
@@ -200,9 +200,9 @@ func (s *Scheduler) StopDownload(key index.BlobKey, complete bool) {
 		}
 	}
 	if complete {
-		s.AddComplete(d.Blob)
+		s.addComplete(d.Blob, d)
 	} else {
-		s.Forget(key)
+		s.forgetBlob(key, d)
 	}
 	s.releaseBlob(d.blobState)
 }

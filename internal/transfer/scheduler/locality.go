@@ -83,7 +83,9 @@ func (s *Scheduler) maintainLocality(d *download) {
 				s.subscribe(n, d)
 			}
 		}
-		s.requestSources(d, s.countInitialSources(d), false)
+		if !d.request.isDeferred {
+			s.requestSources(d, s.countInitialSources(d))
+		}
 	}
 	// Remote neighbors may offer again the pieces that the LAN has failed to deliver.
 	if s.now-max(d.progressAt, l.reclaimedAt) >= localStallTimeout && l.deferred.Any() {

@@ -266,8 +266,10 @@ func findNextClear(pieces *bitset.BitSet, firstIndex int) int {
 }
 
 // AddComplete reports a blob that is now stored completely and durably.
-func (s *Scheduler) AddComplete(blob index.Blob) {
-	s.announceHolding(blob.Key, true)
+func (s *Scheduler) AddComplete(blob index.Blob) { s.addComplete(blob, nil) }
+
+func (s *Scheduler) addComplete(blob index.Blob, ended *download) {
+	s.announceHolding(blob.Key, true, ended)
 	if b := s.blobs[blob.Key]; b != nil && b.download == nil {
 		b.describe(blob)
 		for _, sub := range b.subscriptions {
@@ -277,12 +279,14 @@ func (s *Scheduler) AddComplete(blob index.Blob) {
 }
 
 // Forget reports a blob that is no longer stored.
-func (s *Scheduler) Forget(key index.BlobKey) {
+func (s *Scheduler) Forget(key index.BlobKey) { s.forgetBlob(key, nil) }
+
+func (s *Scheduler) forgetBlob(key index.BlobKey, ended *download) {
 	if b := s.blobs[key]; b != nil {
 		if b.download != nil {
 			return
 		}
 		b.describe(index.Blob{Key: key})
 	}
-	s.announceHolding(key, false)
+	s.announceHolding(key, false, ended)
 }
