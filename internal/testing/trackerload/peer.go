@@ -20,7 +20,7 @@ import (
 )
 
 // peer sends the announces of a recorded machine through the production tracker client. What depends on the
-// replies is not recorded: connect requests, lease renewals, and the requests that a new connection repeats.
+// replies is not recorded: connect requests, lease renewals, and repeated requests.
 type peer struct {
 	// Immutable after newPeer.
 	client   *trackerclient.Client
@@ -43,6 +43,8 @@ type peer struct {
 	onNextState func()
 	// isWaiting repeats the last wait report.
 	isWaiting bool
+	// retryAt is the earliest time of a background request.
+	retryAt time.Time
 	// generation is the one that the peer reports.
 	generation uint64
 	peerMeasurements
@@ -50,7 +52,6 @@ type peer struct {
 
 type download struct {
 	request           discovery.FileRequest
-	isAnswered        bool
 	isRenewalRequired bool
 }
 
@@ -200,6 +201,9 @@ func (p *peer) sendRecorded(announce discovery.Announce, pending pendingAnnounce
 }
 
 func (p *peer) sendAnnounce(announce discovery.Announce) {
+	if announce.IsBackground && time.Now().Before(p.retryAt) {
+		announce.Requests = nil
+	}
 	p.announceCount++
 	p.client.Announce(announce)
 }
@@ -213,18 +217,32 @@ func (p *peer) findDownload(key index.BlobKey) *download {
 	return nil
 }
 
-// handleConnect repeats the requests, as the scheduler does.
 func (p *peer) handleConnect(self discovery.Contact) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !self.Reachable {
 		p.connectedAt = time.Now()
 	}
-	announce := discovery.Announce{Neighbors: p.neighbors}
+	p.retryAt = time.Time{}
+	p.repeatRequests(true)
+}
+
+// repeatRequests repeats the unanswered requests, as the scheduler does. A new connection also gets the others.
+func (p *peer) repeatRequests(isNewConnection bool) {
+	announce := discovery.Announce{Neighbors: p.neighbors, IsBackground: !p.isWaiting}
 	for _, d := range p.downloads {
-		announce.Requests = append(announce.Requests, d.request)
+		isPending := slices.ContainsFunc(p.pending, func(pending pendingAnnounce) bool {
+			return slices.Contains(pending.keys, d.request.Key)
+		})
+		if !isPending {
+			d.request.SourceCount, d.request.Slow = 0, false
+		}
+		if isPending || isNewConnection {
+			announce.Requests = append(announce.Requests, d.request)
+			announce.IsBackground = announce.IsBackground && !d.isRenewalRequired
+		}
 	}
-	if p.isWaiting {
+	if p.isWaiting && isNewConnection {
 		announce.Wait = &discovery.WaitReport{IsWaiting: true}
 	}
 	if len(announce.Requests) > 0 {
@@ -235,6 +253,10 @@ func (p *peer) handleConnect(self discovery.Contact) {
 func (p *peer) handleReply(reply discovery.Reply) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if reply.RetryAfter > 0 {
+		p.retryAt = time.Now().Add(reply.RetryAfter)
+		time.AfterFunc(reply.RetryAfter, func() { p.runLocked(func() { p.repeatRequests(false) }) })
+	}
 	p.contactCount += len(reply.Contacts)
 	for _, contact := range reply.Contacts {
 		p.neighbors = append(p.neighbors, contact.ID)
@@ -248,7 +270,6 @@ func (p *peer) handleReply(reply discovery.Reply) {
 		if d == nil {
 			continue
 		}
-		d.isAnswered = true
 		if file.HolderCount == 0 && file.LeaseBytes == d.request.Size && !d.request.Slow {
 			p.recordLease(d)
 		}
