@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/tracker"
 )
 
@@ -26,6 +27,7 @@ func newTrackerCommand() *cobra.Command {
 		"the same `COUNT` for one IPv4 address or IPv6 /64")
 	configureDaemon(command, &trackerConfig.StateDirectory, func(ctx context.Context, logger *slog.Logger) error {
 		trackerConfig.Logger = logger
+		service.LimitTrackerHeapGrowth()
 		return tracker.Run(ctx, trackerConfig)
 	})
 	requireFlags(command, "swarm", "key", "listen")

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/testcheck"
 	"pkgswarm/internal/testing/trackerload"
@@ -37,6 +38,7 @@ func runMultiplexedTracker(arguments []string) error {
 	if *pprofAddress != "" {
 		go func() { slog.Info("this tracker serves no profiles", "error", http.ListenAndServe(*pprofAddress, nil)) }()
 	}
+	service.LimitTrackerHeapGrowth()
 	s, err := newServer(config)
 	if err != nil {
 		return err

@@ -41,8 +41,6 @@ type client struct {
 	generation atomic.Uint64
 	address    netip.AddrPort
 	limiter    *rate.Limiter
-	// cancel closes the stream and ends the reachability tests.
-	cancel context.CancelFunc
 	// pongMutex is held from a ping to its pong, which keeps the pongs in order.
 	pongMutex sync.Mutex
 
@@ -57,8 +55,6 @@ func (s *server) startClient(ctx context.Context, conn *transport.Conn) {
 		id: conn.RemoteID(), address: conn.RemoteAddrPort(),
 		stream: trackerwire.NewStream(conn, maxClientQueueSize), limiter: rate.NewLimiter(tokenRate, tokenBurst),
 	}
-	ctx, c.cancel = context.WithCancel(ctx)
-	context.AfterFunc(ctx, c.stream.Close)
 	s.startReceiver(ctx, c, true)
 }
 
@@ -69,7 +65,7 @@ func (s *server) startReceiver(ctx context.Context, c *client, isFirst bool) {
 		if err := s.receiveMessage(ctx, c, isFirst); err != nil {
 			s.unregisterClient(c)
 			s.lateDeltas.removePeer(c.stream)
-			c.cancel()
+			c.stream.Close()
 			s.logger.Debug("peer connection ended", "error", err)
 			return
 		}
@@ -78,6 +74,10 @@ func (s *server) startReceiver(ctx context.Context, c *client, isFirst bool) {
 }
 
 func (s *server) receiveMessage(ctx context.Context, c *client, isFirst bool) error {
+	if isFirst {
+		// Afterward closeClients finds c, which saves the memory of a context for each connection.
+		defer context.AfterFunc(ctx, c.stream.Close)()
+	}
 	message := &trackerpb.ClientMessage{}
 	if err := c.stream.Receive(message, trackerwire.MaxClientMessageSize); err != nil {
 		return err
@@ -112,6 +112,9 @@ func (s *server) applyProfile(ctx context.Context, c *client, encoded *trackerpb
 		return err
 	}
 	s.registerClient(c, profile)
+	if ctx.Err() != nil {
+		return context.Cause(ctx) // closeClients may have missed c.
+	}
 	for _, target := range probeTargets {
 		s.clientTasks.Go(func() { s.probeClient(ctx, c, target, target.Addr() == c.address.Addr()) })
 	}
@@ -143,6 +146,12 @@ func (s *server) registerClient(c *client, profile sourcetable.Profile) {
 	s.sendWithState(c, &trackerpb.ServerMessage{Self: self})
 	s.clients.Swap(c.id, c)
 	s.sendWithState(c, nil)
+}
+
+func (s *server) closeClients() {
+	for c := range s.clients.Values() {
+		c.stream.Close()
+	}
 }
 
 func (s *server) unregisterClient(c *client) {
@@ -204,15 +213,17 @@ func (s *server) handleClientMessage(ctx context.Context, c *client, message *tr
 	return nil
 }
 
-func (s *server) applyAnnounce(ctx context.Context, c *client, announce discovery.Announce, targets []uint64) error {
+func (s *server) applyAnnounce(ctx context.Context, c *client, announce discovery.Announce, targetIDs []uint64) error {
+	targets := make([]discovery.PeerID, len(targetIDs))
+	for targetIndex, id := range targetIDs {
+		targets[targetIndex] = discovery.PeerID(id)
+	}
 	if err := s.admission.acquireSlot(ctx, func() { c.stream.Send(&trackerpb.ServerMessage{}, 0) }); err != nil {
 		return err
 	}
 	defer s.admission.releaseSlot()
 	s.runIfRegistered(c, func() {
-		for _, target := range targets {
-			s.table.RelayConnectRequest(c.id, discovery.PeerID(target))
-		}
+		s.table.RelayConnectRequest(c.id, targets...)
 		s.table.Announce(c.id, announce)
 	})
 	return nil

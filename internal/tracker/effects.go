@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"sync"
 	"time"
 
 	"pkgswarm/internal/format/discovery"
@@ -19,6 +20,9 @@ const (
 	acknowledgementDelay = 200 * time.Millisecond
 )
 
+// connectMessages holds the messages of SendConnectRequest, which are most of those that a tracker sends.
+var connectMessages = sync.Pool{New: func() any { return &trackerpb.ServerMessage{} }}
+
 func (s *server) sendToClient(id discovery.PeerID, message *trackerpb.ServerMessage, maxDelay time.Duration) {
 	if c := s.clients.Load(id); c != nil {
 		c.stream.Send(message, maxDelay)
@@ -36,7 +40,10 @@ func (s *server) SendReply(to discovery.PeerID, reply discovery.Reply) {
 
 // SendConnectRequest implements [sourcetable.Effects].
 func (s *server) SendConnectRequest(to discovery.PeerID, from discovery.Contact) {
-	s.sendToClient(to, &trackerpb.ServerMessage{ConnectRequest: trackerwire.EncodeContact(from)}, connectRequestDelay)
+	message := connectMessages.Get().(*trackerpb.ServerMessage)
+	defer connectMessages.Put(message)
+	message.ConnectRequest = trackerwire.AppendContact(message.ConnectRequest[:0], from)
+	s.sendToClient(to, message, connectRequestDelay)
 }
 
 // SendRefill implements [sourcetable.Effects].

@@ -64,13 +64,13 @@ func (s *server) probeClient(ctx context.Context, c *client, target netip.AddrPo
 	if s.admission.isBusy() && !notify.WaitForDelay(ctx, s.admission.reserveRetryDelay()) {
 		return
 	}
-	err := s.probeAddress(ctx, c.id, target)
+	err := s.probeAddress(ctx, c, target)
 	// An overloaded tracker or peer looks like a firewall, so a timeout gets a second test.
 	if timeout, isNetworkError := errors.AsType[net.Error](err); isNetworkError && timeout.Timeout() {
 		select {
 		case <-ctx.Done():
 		case <-time.After(probeRetryDelay + rand.N(probeRetryDelay)):
-			err = s.probeAddress(ctx, c.id, target)
+			err = s.probeAddress(ctx, c, target)
 		}
 	}
 	if err != nil {
@@ -83,14 +83,17 @@ func (s *server) probeClient(ctx context.Context, c *client, target netip.AddrPo
 	}
 }
 
-func (s *server) probeAddress(ctx context.Context, id discovery.PeerID, target netip.AddrPort) error {
+func (s *server) probeAddress(ctx context.Context, c *client, target netip.AddrPort) error {
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	case s.probeSlots <- struct{}{}:
 		defer func() { <-s.probeSlots }()
 	}
+	if s.clients.Load(c.id) != c {
+		return net.ErrClosed
+	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return s.identity.ProbeEndpoint(ctx, target, id)
+	return s.identity.ProbeEndpoint(ctx, target, c.id)
 }

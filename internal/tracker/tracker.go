@@ -173,6 +173,7 @@ func newServer(config Config) (*server, error) {
 
 func (s *server) acceptConnections(ctx context.Context, listener net.Listener, config Config) error {
 	defer s.clientTasks.Wait()
+	context.AfterFunc(ctx, s.closeClients)
 	return transport.Serve(ctx, listener, transport.ServerConfig{
 		Identity: s.identity,
 		Protocols: []string{

@@ -15,6 +15,8 @@ const (
 	// OriginHeapGrowth exceeds the live heap of a publish of 60,000 files, which a lower limit slows down.
 	OriginHeapGrowth = 192 << 20
 
+	// trackerGCPercent keeps a tracker under 24 kB of resident memory for each peer.
+	trackerGCPercent = 50
 	minGCPercent     = 25
 	defaultGCPercent = 100
 )
@@ -24,6 +26,13 @@ const (
 func LimitHeapGrowth(maxGrowth uint64) {
 	if os.Getenv("GOGC") == "" {
 		adjustGCPercent(maxGrowth, defaultGCPercent)
+	}
+}
+
+// LimitTrackerHeapGrowth is like [LimitHeapGrowth] for a tracker, whose heap is proportional to its peers.
+func LimitTrackerHeapGrowth() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(trackerGCPercent)
 	}
 }
 

@@ -45,7 +45,10 @@ const (
 // ErrMalformed reports a message that violates the protocol.
 var ErrMalformed = errors.New("malformed tracker message")
 
-const contactHeaderSize = 9
+const (
+	contactHeaderSize = 9
+	ipv4ContactSize   = contactHeaderSize + 6
+)
 
 // packBits returns a value whose bit i is bits[i].
 func packBits(bits ...bool) uint32 {
@@ -77,9 +80,12 @@ func DecodeAddress(encoded []byte) netip.AddrPort {
 }
 
 // EncodeContact returns 15 bytes for an IPv4 contact and 27 for an IPv6 one.
-func EncodeContact(contact discovery.Contact) []byte {
-	encoded := binary.LittleEndian.AppendUint64(make([]byte, 0, 16), uint64(contact.ID))
-	return AppendAddress(append(encoded, byte(packBits(contact.Reachable, contact.Local))), contact.Address)
+func EncodeContact(contact discovery.Contact) []byte { return AppendContact(nil, contact) }
+
+// AppendContact appends the result of [EncodeContact].
+func AppendContact(buffer []byte, contact discovery.Contact) []byte {
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(contact.ID))
+	return AppendAddress(append(buffer, byte(packBits(contact.Reachable, contact.Local))), contact.Address)
 }
 
 // DecodeContact is the inverse of [EncodeContact].
@@ -95,10 +101,13 @@ func DecodeContact(encoded []byte) (discovery.Contact, error) {
 	}, nil
 }
 
-// SortByKey returns a copy of items in stable key order, and the successive differences of their keys.
+// SortByKey returns items, or a copy, in stable key order, and the successive differences of their keys.
 func SortByKey[Item any](items []Item, extractKey func(Item) index.BlobKey) (sorted []Item, differences []uint64) {
-	sorted = slices.Clone(items)
-	slices.SortStableFunc(sorted, func(a, b Item) int { return cmp.Compare(extractKey(a), extractKey(b)) })
+	compareKeys := func(a, b Item) int { return cmp.Compare(extractKey(a), extractKey(b)) }
+	if sorted = items; !slices.IsSortedFunc(items, compareKeys) {
+		sorted = slices.Clone(items)
+		slices.SortStableFunc(sorted, compareKeys)
+	}
 	differences = make([]uint64, len(sorted))
 	var previous index.BlobKey
 	for itemIndex, item := range sorted {
@@ -212,8 +221,11 @@ func EncodeReply(reply discovery.Reply) *trackerpb.ServerMessage {
 	}
 	message.SpareGrant = encodeSpareGrant(reply.Spare)
 	message.RetryAfterMilliseconds = uint32(reply.RetryAfter.Milliseconds())
+	buffer := make([]byte, 0, len(reply.Contacts)*ipv4ContactSize)
 	for contactIndex, contact := range reply.Contacts {
-		message.Contacts[contactIndex] = EncodeContact(contact)
+		start := len(buffer)
+		buffer = AppendContact(buffer, contact)
+		message.Contacts[contactIndex] = buffer[start:]
 	}
 	return message
 }
@@ -293,6 +305,7 @@ func DecodeAnnounce(message *trackerpb.ClientMessage) (discovery.Announce, error
 		Wait:         decodeWaitReport(message.WaitReport),
 		IsBackground: message.IsBackground,
 	}
+	announce.Neighbors = slices.Grow(announce.Neighbors, len(message.Neighbors))
 	for _, neighbor := range message.Neighbors {
 		announce.Neighbors = append(announce.Neighbors, discovery.PeerID(neighbor))
 	}

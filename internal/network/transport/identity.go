@@ -16,8 +16,11 @@ import (
 	"math/big"
 	"net"
 	"net/netip"
+	"slices"
+	"strings"
 	"time"
 
+	"pkgswarm/internal/concurrency/syncmap"
 	"pkgswarm/internal/format/discovery"
 )
 
@@ -40,6 +43,8 @@ type Identity struct {
 	publicKey   ed25519.PublicKey
 	id          discovery.PeerID
 	certificate tls.Certificate
+	// tlsConfigs maps joined protocol lists. Every connection keeps its configuration, which has 650 bytes.
+	tlsConfigs syncmap.Map[string, tls.Config]
 }
 
 // NewIdentity returns an identity with a new random key.
@@ -85,13 +90,13 @@ func (i *Identity) PublicKey() ed25519.PublicKey { return i.publicKey }
 // Client performs the client side of the handshake on socket. It accepts any
 // remote key, which the caller must check. On failure it closes socket.
 func (i *Identity) Client(ctx context.Context, socket net.Conn, protocol string) (*Conn, error) {
-	return completeHandshake(ctx, tls.Client(newRecordSocket(socket), i.newTLSConfig(protocol)), true)
+	return completeHandshake(ctx, tls.Client(newRecordSocket(socket), i.ensureTLSConfig(protocol)), true)
 }
 
 // Server performs the server side of the handshake on socket, for one of
 // protocols. It accepts any remote key. On failure it closes socket.
 func (i *Identity) Server(ctx context.Context, socket net.Conn, protocols ...string) (*Conn, error) {
-	return completeHandshake(ctx, tls.Server(newRecordSocket(socket), i.newTLSConfig(protocols...)), false)
+	return completeHandshake(ctx, tls.Server(newRecordSocket(socket), i.ensureTLSConfig(protocols...)), false)
 }
 
 // Dial connects to address (HOST:PORT) and requires the remote end to prove expectedKey.
@@ -129,6 +134,16 @@ func (i *Identity) dialAddress(ctx context.Context, address, protocol string) (*
 		return nil, err
 	}
 	return i.Client(ctx, socket, protocol)
+}
+
+func (i *Identity) ensureTLSConfig(protocols ...string) *tls.Config {
+	key := strings.Join(protocols, " ")
+	config := i.tlsConfigs.Load(key)
+	if config == nil {
+		config = i.newTLSConfig(slices.Clone(protocols)...)
+		i.tlsConfigs.Swap(key, config)
+	}
+	return config
 }
 
 func (i *Identity) newTLSConfig(protocols ...string) *tls.Config {

@@ -2,13 +2,18 @@ package sourcetable
 
 import "pkgswarm/internal/format/discovery"
 
-// RelayConnectRequest passes the contact of the connected peer id to target, at whichever tracker it is.
-func (t *Table) RelayConnectRequest(id, target discovery.PeerID) {
+// RelayConnectRequest passes the contact of the connected peer id to each of targets, at whichever tracker it is.
+func (t *Table) RelayConnectRequest(id discovery.PeerID, targets ...discovery.PeerID) {
+	if len(targets) == 0 {
+		return
+	}
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	t.updatePeer(t.peers.Load(id), func(batch *outputBatch) {
-		if !t.deliverConnectRequest(batch.peer.describe(), target) {
-			t.forwardConnectRequest(batch.peer, target)
+		for _, target := range targets {
+			if !t.deliverConnectRequest(batch.peer.describe(), target) {
+				t.forwardConnectRequest(batch.peer, target)
+			}
 		}
 	})
 }

@@ -63,14 +63,13 @@ func (t *Table) selectContacts(batch *outputBatch) {
 func (t *Table) sendReply(batch *outputBatch) {
 	p, local := batch.peer, batch.peer.local
 	contacts := make([]discovery.Contact, 0, len(batch.sources))
-	knownPeers := slices.Grow(local.knownPeers, len(batch.sources))
 	for _, source := range batch.sources {
-		// A peer that has failed over is briefly known through two trackers.
-		if slices.Contains(knownPeers, source.id) {
+		// A cover omits the known peers, but the LAN sources may include them.
+		if source.describe().lan != nil && slices.Contains(local.knownPeers, source.id) {
 			continue
 		}
 		contact, _ := source.describe().buildContact(p.describe())
-		contacts, knownPeers = append(contacts, contact), append(knownPeers, source.id)
+		contacts = append(contacts, contact)
 		source.addReferrals(t.readTime(), 1)
 		if source.home != nil {
 			// The other trackers give out a replicated member too.
@@ -79,9 +78,13 @@ func (t *Table) sendReply(batch *outputBatch) {
 	}
 	p.addReferrals(t.readTime(), len(contacts))
 	t.counters.contacts.Add(uint64(len(contacts)))
-	local.knownPeers = knownPeers[max(len(knownPeers)-2*MaxContactCount, 0):]
 	if len(local.queries) == 0 {
 		local.queries, local.knownPeers = nil, nil
+	} else {
+		for _, contact := range contacts {
+			local.knownPeers = append(local.knownPeers, contact.ID)
+		}
+		local.knownPeers = local.knownPeers[max(len(local.knownPeers)-2*MaxContactCount, 0):]
 	}
 	t.config.Effects.SendReply(p.id, discovery.Reply{Contacts: contacts, Files: batch.files, Spare: batch.spareGrant})
 }
