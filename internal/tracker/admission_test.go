@@ -50,7 +50,7 @@ func TestTrackerIsBusyWhileItUsesMostOfItsCores(t *testing.T) {
 	}{{5, false}, {6, true}, {8, true}, {1, false}} {
 		now, cpuTime = now+utilizationInterval, cpuTime+time.Duration(step.usedCoreCount)*utilizationInterval
 		if actual := a.isBusy(); actual != step.expected {
-			t.Errorf("%d of %d cores: expected busy %t, actual %t", step.usedCoreCount, coreCount, step.expected, actual)
+			t.Errorf("%d busy cores: expected %t, actual %t", step.usedCoreCount, step.expected, actual)
 		}
 	}
 }

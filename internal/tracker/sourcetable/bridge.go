@@ -26,8 +26,8 @@ func (t *Table) appendBridge(batch *outputBatch) {
 	firstIndex := t.random.IntN(len(peers))
 	for offset := range min(len(peers), maxBridgeScanCount) {
 		other := peers[(firstIndex+offset)%len(peers)]
-		if other.hasDeparted.Load() || !other.describe().Reachable || other.local.sharing != discovery.SharingInternet ||
-			slices.Contains(requester.local.knownPeers, other.id) {
+		if other.hasDeparted.Load() || !other.describe().Reachable ||
+			other.local.sharing != discovery.SharingInternet || slices.Contains(requester.local.knownPeers, other.id) {
 			continue
 		}
 		if contact, isUsable := other.describe().buildContact(requester.describe()); isUsable && !contact.Local {

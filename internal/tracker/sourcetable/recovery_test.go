@@ -25,7 +25,7 @@ func TestRecoveryEndsWhenReconnectionsDo(t *testing.T) {
 	c.tables[0].DeferLeases(100)
 	c.reconnectPeers(100, 30*time.Second, true)
 	expectEqual(t, "lease during the reconnections", 0, c.requestLease(1, 99))
-	expectEqual(t, "origin access of a second downloader", true, c.requestFiles(2, newRequest(99)).Files[0].OriginAccess)
+	expectEqual(t, "second downloader's origin access", true, c.requestFiles(2, newRequest(99)).Files[0].OriginAccess)
 	c.reconnectPeers(100, time.Second, false)
 	expectEqual(t, "lease while only new peers connect", testFileSize, c.requestLease(1, 99))
 	c.reconnectPeers(100, 2*time.Second, true)

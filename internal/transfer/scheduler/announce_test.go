@@ -73,7 +73,9 @@ func (r *recorder) listRequests() (requests []discovery.FileRequest) {
 }
 
 func (r *recorder) hasAnnouncedCompletion(key index.BlobKey) bool {
-	return slices.ContainsFunc(r.announces, func(a discovery.Announce) bool { return slices.Contains(a.Completed, key) })
+	return slices.ContainsFunc(r.announces, func(a discovery.Announce) bool {
+		return slices.Contains(a.Completed, key)
+	})
 }
 
 func TestCompletionWaitsForTheEndOfTheUpgradeUnlessItEndsALease(t *testing.T) {
@@ -85,7 +87,8 @@ func TestCompletionWaitsForTheEndOfTheUpgradeUnlessItEndsALease(t *testing.T) {
 		r.start(Download{Blob: missingBlob}, reply)
 		r.StopDownload(missingBlob.Key, true)
 		r.Advance()
-		if delay := r.tracker.dueAt - r.now; (delay == holdingDelay) != (reply.LeaseBytes > 0) || delay > maxHoldingDelay {
+		delay := r.tracker.dueAt - r.now
+		if (delay == holdingDelay) != (reply.LeaseBytes > 0) || delay > maxHoldingDelay {
 			t.Errorf("%+v: the completion is due after %v", reply, delay)
 		}
 		r.StopDownload(other.Key, true)

@@ -105,7 +105,8 @@ func (c *Client) serveConnection(ctx context.Context, conn *connection, hasNewSe
 	c.current = replacement
 	if replacement == nil {
 		c.status, c.hasLostConnection = Status{}, true
-		c.isDemanded = conn.settings != c.settings || len(conn.awaitedKeys) > 0 || conn.pongCount < conn.requestedPingNumber
+		c.isDemanded = conn.settings != c.settings || len(conn.awaitedKeys) > 0 ||
+			conn.pongCount < conn.requestedPingNumber
 	}
 	return replacement
 }
