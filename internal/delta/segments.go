@@ -16,6 +16,14 @@ const (
 )
 
 // ListSegments divides the delta in reader. A delta of format 1, or an invalid one, has only [SegmentPatch].
-func ListSegments(_ io.ReaderAt, size int64) [SegmentCount]Range {
-	return [SegmentCount]Range{SegmentPatch: {Size: size}}
+func ListSegments(reader io.ReaderAt, size int64) [SegmentCount]Range {
+	d, err := Open(reader, size)
+	if err != nil || d.Version == 1 || d.Size != size {
+		return [SegmentCount]Range{SegmentPatch: {Size: size}}
+	}
+	return [SegmentCount]Range{
+		SegmentPatch: {Size: d.PatchSize},
+		SegmentHints: {d.PatchSize, d.SupplementOffset - d.PatchSize},
+		SegmentDocs:  {d.SupplementOffset, size - d.SupplementOffset},
+	}
 }

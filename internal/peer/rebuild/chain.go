@@ -31,6 +31,8 @@ type chain struct {
 	isInstalled bool
 	// isBaseUnverified is set if only a rebuild can show whether the installed files exist.
 	isBaseUnverified bool
+	// lacksOptionalFiles is set if the base is only installed, and may lack some of its documentation.
+	lacksOptionalFiles bool
 }
 
 // chainDelta holds the segments of one delta. The embedded entry is the first. An absent segment has Size zero.
@@ -40,6 +42,9 @@ type chainDelta struct {
 	// name has the fields of the path in the index.
 	name deltapath.Name
 }
+
+// isPlainOnly reports whether the delta lacks the hints for the published form, as that of a zstd package does.
+func (d chainDelta) isPlainOnly() bool { return d.name.Format > 1 && d.Size > 0 && d.Hints.Size == 0 }
 
 // sumSizes counts the first segments, which every rebuild needs.
 func (c chain) sumSizes() (size int64) {
@@ -57,9 +62,9 @@ type LateDeltas interface {
 	FetchResults(ctx context.Context, pending []index.Entry)
 }
 
-// findChain returns the cheapest chain among those that are smaller than the package at location.
-func (r *Rebuilder) findChain(location index.Location) (chain, bool) {
-	return r.searchChain(location, nil)
+// findChain returns the cheapest chain that yields form and is smaller than the package at location.
+func (r *Rebuilder) findChain(location index.Location, form delta.Form) (chain, bool) {
+	return r.searchChain(location, form, nil)
 }
 
 // listPendingDeltas returns the pending deltas that may give the package at location a chain, or a shorter one.
@@ -67,7 +72,7 @@ func (r *Rebuilder) listPendingDeltas(location index.Location) (pending []index.
 	if r.config.Mode == ModeOff {
 		return nil
 	}
-	if _, isFound := r.searchChain(location, &pending); !isFound {
+	if _, isFound := r.searchChain(location, delta.FormPlain, &pending); !isFound {
 		return nil
 	}
 	return pending
@@ -79,7 +84,7 @@ func (r *Rebuilder) ListAwaitedDeltas(entry index.Entry) []index.Entry {
 		return nil
 	}
 	location := index.Location{Blob: entry.Blob, Paths: []string{entry.Path}, Generation: entry.Generation}
-	if _, isFound := r.findChain(location); isFound {
+	if _, isFound := r.findChain(location, delta.FormPublished); isFound {
 		return nil
 	}
 	return r.listPendingDeltas(location)
@@ -132,7 +137,7 @@ type searchState struct {
 
 // searchChain is findChain. With pending, the chain may have the deltas that it appends there, and the installed files
 // of its base are not checked.
-func (r *Rebuilder) searchChain(location index.Location, pending *[]index.Entry) (chain, bool) {
+func (r *Rebuilder) searchChain(location index.Location, form delta.Form, pending *[]index.Entry) (chain, bool) {
 	if !slices.ContainsFunc(location.Paths, func(path string) bool { return strings.HasSuffix(path, ".deb") }) {
 		return chain{}, false
 	}
@@ -155,6 +160,9 @@ func (r *Rebuilder) searchChain(location index.Location, pending *[]index.Entry)
 		}
 		deltas := r.listDeltas(state.base, pending)
 		for _, first := range deltas {
+			if len(state.deltas) == 0 && form == delta.FormPublished && first.isPlainOnly() {
+				continue
+			}
 			longer := searchState{
 				chain: chain{deltas: append([]chainDelta{first}, state.deltas...), base: first.name.Base},
 				cost:  state.cost + location.Size/stepCostDivisor, isShared: state.isShared,
@@ -182,7 +190,7 @@ func (r *Rebuilder) findBase(c *chain, name deltapath.Name) bool {
 		return isStored
 	}
 	files := r.installed.checkFiles(installed)
-	c.isBaseUnverified = !files.isListed
+	c.isBaseUnverified, c.lacksOptionalFiles = !files.isListed, files.lacksOptional || !files.isListed
 	if !files.lacksRequired && !files.lacksOptional {
 		return true
 	}

@@ -55,12 +55,14 @@ type job struct {
 
 	target *partialDownload
 	// lastDelta produces the target. earlierDeltas lead to its base, and are fetched whole.
-	lastDelta     *partialDownload
-	earlierDeltas []*partialDownload
+	lastDelta     *deltaDownload
+	earlierDeltas []*deltaDownload
 	// parts describes each of plan.Parts. It is an estimate while headerSize is zero.
 	parts      []delta.Part
 	headerSize int64
-	worker     worker
+	// isPlainOnly is set if the last delta cannot yield the published form.
+	isPlainOnly bool
+	worker      worker
 	// targetError is the failure of the download of target, which is not repeated.
 	targetError error
 	hasFailure  bool
@@ -74,45 +76,63 @@ func newJob(r *Rebuilder, location index.Location, chain chain, plain plainlist.
 		cancel: cancel, done: make(chan struct{}), planChanges: make(chan struct{}, 1),
 		target: &partialDownload{Location: location, rebuilder: r},
 	}
-	j.plan.DeltaRatio = float64(chain.sumSizes()) / float64(location.Size)
 	j.plan.MinimizesBytes, j.plan.IsBaseUnverified = r.config.Mode == ModeAlways, chain.isBaseUnverified
 	plainSize := typicalCompressionRatio * location.Size
 	if plain.Size > 0 {
 		j.worker.Form, j.plan.IsIndivisible, plainSize = delta.FormPlain, true, plain.Size
 	}
-	var deltas []*partialDownload
-	for _, entry := range chain.deltas {
-		j.plan.HasLateDelta = j.plan.HasLateDelta || entry.Key == index.DeriveLateKey(entry.SHA256)
-		location := index.Location{Blob: entry.Blob, Paths: []string{entry.Path}, Generation: entry.Generation}
-		deltas = append(deltas,
-			&partialDownload{Location: location, rebuilder: r, isDelta: true, isEvictable: plain.Size == 0})
+	var deltas []*deltaDownload
+	for _, step := range chain.deltas {
+		j.plan.HasLateDelta = j.plan.HasLateDelta || step.Key == index.DeriveLateKey(step.SHA256)
+		download := newDeltaDownload(r, step, plain.Size == 0)
+		download.needsSupplement = chain.lacksOptionalFiles
+		deltas = append(deltas, download)
 	}
 	j.earlierDeltas, j.lastDelta = deltas[:len(deltas)-1], deltas[len(deltas)-1]
-	partCount := 1 + location.Size/typicalPartSize
-	divideRange := func(size, partIndex int64) delta.Range {
-		offset := size * partIndex / partCount
-		return delta.Range{Offset: offset, Size: size*(partIndex+1)/partCount - offset}
-	}
-	for partIndex := range partCount {
-		j.parts = append(j.parts, delta.Part{
-			Target: divideRange(location.Size, partIndex), Patch: divideRange(j.lastDelta.Size, partIndex),
-			PlainSize: plainSize / partCount,
-		})
-	}
+	j.lastDelta.needsHints = plain.Size == 0
+	j.plan.DeltaRatio = float64(j.sumDeltaSizes()) / float64(location.Size)
+	j.parts = estimateParts(j.lastDelta, location.Size, plainSize)
 	return j
 }
 
-func (j *job) listDeltas() []*partialDownload {
-	return append(slices.Clip(j.earlierDeltas), j.lastDelta)
+// divideRange returns the share at partIndex of partCount equal ones.
+func divideRange(whole delta.Range, partIndex, partCount int64) delta.Range {
+	start, end := whole.Size*partIndex/partCount, whole.Size*(partIndex+1)/partCount
+	return delta.Range{Offset: whole.Offset + start, Size: end - start}
+}
+
+// estimateParts returns the parts that stand for those of last until its header arrives.
+func estimateParts(last *deltaDownload, targetSize, plainSize int64) (parts []delta.Part) {
+	patch := delta.Range{Size: last.patch.Size}
+	hints := delta.Range{Offset: patch.End(), Size: last.hints.Size}
+	supplement := delta.Range{Offset: hints.End(), Size: last.supplement.Size}
+	partCount := 1 + targetSize/typicalPartSize
+	for partIndex := range partCount {
+		parts = append(parts, delta.Part{
+			Target: divideRange(delta.Range{Size: targetSize}, partIndex, partCount),
+			Patch:  divideRange(patch, partIndex, partCount), Hints: divideRange(hints, partIndex, partCount),
+			Supplement: divideRange(supplement, partIndex, partCount), PlainSize: plainSize / partCount,
+		})
+	}
+	return parts
+}
+
+func (j *job) sumDeltaSizes() (size int64) {
+	for _, segment := range j.listSegments() {
+		size += segment.Size
+	}
+	return size
 }
 
 // run returns nil when the package is complete or plainFile is set.
 // After an error the caller downloads the missing pieces.
 func (j *job) run(ctx context.Context) error {
 	defer j.closeWorker()
-	for _, download := range append(j.listDeltas(), j.target) {
-		defer download.close()
-	}
+	defer func() {
+		for _, download := range append(j.listSegments(), j.target) {
+			download.close()
+		}
+	}()
 	if err := j.target.acquireFile(); err != nil {
 		return err
 	}
@@ -145,7 +165,7 @@ func (j *job) run(ctx context.Context) error {
 
 // advance reports the progress to the planner, and carries out its last plan.
 func (j *job) advance(ctx context.Context) error {
-	for _, download := range j.listDeltas() {
+	for _, download := range j.listSegments() {
 		if err := download.pollError(); err != nil {
 			if ctx.Err() == nil {
 				j.rebuilder.updateState(j.rebuilder.planner.RecordDeltaFailure)
@@ -166,11 +186,9 @@ func (j *job) advance(ctx context.Context) error {
 	isNeeded := slices.ContainsFunc(parts, planner.Part.IsNeeded)
 	switch isPlain := j.worker.Form == delta.FormPlain; {
 	case isPlain && slices.ContainsFunc(parts, func(part planner.Part) bool { return part.State == planner.Failed }):
-		j.abandonPlainForm()
-		return nil
+		return j.abandonPlainForm()
 	case isPlain && !isNeeded && j.target.countMissingBytes(j.target.wholeRange()) > 0:
-		j.finishPlainForm()
-		return nil
+		return j.finishPlainForm()
 	case !isNeeded:
 		return j.commitTarget()
 	}
@@ -180,11 +198,10 @@ func (j *job) advance(ctx context.Context) error {
 	}
 	err = errors.Join(j.updateRequests(ctx, parts), j.updateWorker(parts))
 	if errors.Is(err, errNoScratchSpace) && j.worker.Form == delta.FormPlain {
-		j.abandonPlainForm()
-		return nil
+		return j.abandonPlainForm()
 	}
 	if j.needsPriority.Swap(false) {
-		for _, download := range append(j.listDeltas(), j.target) {
+		for _, download := range append(j.listSegments(), j.target) {
 			download.prioritizeRequest()
 		}
 	}
@@ -193,21 +210,28 @@ func (j *job) advance(ctx context.Context) error {
 
 // readHeader replaces the estimated parts once the header of the last delta has arrived.
 func (j *job) readHeader() (hasNewParts bool, _ error) {
-	if j.headerSize > 0 || j.lastDelta.file == nil || !j.lastDelta.file.HasPiece(0) {
+	patch := j.lastDelta.patch
+	if j.headerSize > 0 || patch.file == nil || !patch.file.HasPiece(0) {
 		return false, nil
 	}
-	header, err := delta.Open(j.lastDelta.file.NewReader(), j.lastDelta.Size)
+	header, err := delta.Open(patch.file.NewReader(), j.lastDelta.wholeRange().Size)
 	switch {
 	case errors.Is(err, store.ErrMissing):
 		return false, nil
 	case err != nil:
 		return false, err
+	case header.TargetSize == 0 && j.worker.Form == delta.FormPlain:
+		// The delta yields no published form. These ranges serve only to count the missing bytes.
+		for partIndex := range header.Parts {
+			part := &header.Parts[partIndex]
+			part.Target = divideRange(j.target.wholeRange(), int64(partIndex), int64(len(header.Parts)))
+		}
+		j.isPlainOnly = true
 	case header.TargetSize != j.target.Size:
 		return false, fmt.Errorf("size of the delta's target: expected %d, actual %d", j.target.Size, header.TargetSize)
 	}
-	j.selectForm(header)
 	j.parts, j.headerSize = header.Parts, header.HeaderSize
-	return true, nil
+	return true, j.selectForm(header)
 }
 
 // describeParts counts the missing bytes of each part. Every part waits for the header and the earlier deltas, and
@@ -215,8 +239,8 @@ func (j *job) readHeader() (hasNewParts bool, _ error) {
 func (j *job) describeParts() (parts []planner.Part) {
 	var sharedSize, sharedMissingBytes int64
 	for _, download := range j.earlierDeltas {
-		sharedSize += download.Size
-		sharedMissingBytes += download.countMissingBytes(download.wholeRange())
+		neededBytes, missingBytes := download.countBytes(download.wholeRange())
+		sharedSize, sharedMissingBytes = sharedSize+neededBytes, sharedMissingBytes+missingBytes
 	}
 	if j.headerSize == 0 {
 		sharedMissingBytes++
@@ -236,11 +260,12 @@ func (j *job) describeParts() (parts []planner.Part) {
 		if sharedSize > 0 {
 			cost += patch.EstimateCost(delta.FormPlain)
 		}
+		neededBytes, missingBytes := j.lastDelta.countBytes(listInputs(part)...)
 		parts = append(parts, planner.Part{
 			Size:              part.Target.Size,
 			MissingBytes:      max(j.target.countMissingBytes(part.Target), minMissingBytes),
-			DeltaSize:         part.Patch.Size + part.Hints.Size + sharedSize/partCount,
-			MissingDeltaBytes: j.lastDelta.countMissingBytes(part.Patch, part.Hints) + missingShare,
+			DeltaSize:         neededBytes + sharedSize/partCount,
+			MissingDeltaBytes: missingBytes + missingShare,
 			Cost:              cost,
 		})
 	}
@@ -250,7 +275,7 @@ func (j *job) describeParts() (parts []planner.Part) {
 // publishProgress passes the missing bytes to the planner, and returns a copy of the planned parts.
 func (j *job) publishProgress(hasNewParts bool) []planner.Part {
 	current := j.describeParts()
-	hasDeltaSource := !slices.ContainsFunc(j.listDeltas(), func(download *partialDownload) bool {
+	hasDeltaSource := !slices.ContainsFunc(j.listSegments(), func(download *partialDownload) bool {
 		return !j.rebuilder.HasPeerSource(download.Key) && download.countMissingBytes(download.wholeRange()) > 0
 	})
 	j.rebuilder.mutex.Lock()
@@ -304,7 +329,7 @@ func (j *job) updateRequests(ctx context.Context, parts []planner.Part) (err err
 	for partIndex, part := range j.parts {
 		switch parts[partIndex].Request {
 		case planner.RequestDelta:
-			deltaRanges = append(deltaRanges, part.Patch, part.Hints)
+			deltaRanges = append(deltaRanges, listInputs(part)...)
 		case planner.RequestPackage:
 			targetRanges = append(targetRanges, part.Target)
 		case planner.RequestNothing:

@@ -24,6 +24,9 @@ const maxPlainCostShare = 0.6
 // installationTimeout is the time within which dpkg is expected to install a plain package.
 const installationTimeout = 15 * time.Minute
 
+// minDivisibleCost is the cost below which the network could not help with a package anyway.
+const minDivisibleCost = time.Second
+
 // PlainFile is the verified plain form of a package, in an unnamed file.
 type PlainFile struct {
 	file      *os.File
@@ -67,30 +70,30 @@ func (r *Rebuilder) waitForInstallation(ctx context.Context, contentHash index.H
 }
 
 // selectForm switches to the published form unless header yields the expected plain form at a much lower cost.
-func (j *job) selectForm(header *delta.Delta) {
+func (j *job) selectForm(header *delta.Delta) error {
 	var plainCost, publishedCost time.Duration
 	for _, part := range header.Parts {
 		plainCost += part.EstimateCost(delta.FormPlain)
 		publishedCost += part.EstimateCost(delta.FormPublished)
 	}
-	isCostly := header.OutputSize(delta.FormPublished) > 0 &&
-		plainCost.Seconds() > maxPlainCostShare*publishedCost.Seconds()
+	isCostly := !j.isPlainOnly && plainCost.Seconds() > maxPlainCostShare*publishedCost.Seconds()
 	if header.OutputSize(delta.FormPlain) != j.plain.Size || isCostly && plainCost > minDivisibleCost {
-		j.abandonPlainForm()
+		return j.abandonPlainForm()
 	}
+	return nil
 }
 
-// minDivisibleCost is the cost below which the network could not help with a package anyway.
-const minDivisibleCost = time.Second
-
 // abandonPlainForm discards the plain output, and continues with the published form. Failed parts stay so.
-func (j *job) abandonPlainForm() {
+func (j *job) abandonPlainForm() error {
 	if j.worker.Form != delta.FormPlain {
-		return
+		return nil
+	}
+	if j.isPlainOnly {
+		return errors.New("the plain form has failed, and the delta yields no other")
 	}
 	j.closeWorker()
-	j.worker = worker{}
-	for _, download := range j.listDeltas() {
+	j.worker, j.lastDelta.needsHints = worker{}, true
+	for _, download := range j.listSegments() {
 		download.markEvictable()
 	}
 	parts := j.describeParts()
@@ -103,26 +106,26 @@ func (j *job) abandonPlainForm() {
 		j.plan.Parts, j.plan.IsIndivisible = parts, false
 		j.plan.MinimizesBytes = j.rebuilder.config.Mode == ModeAlways || j.targetError != nil
 	})
+	return nil
 }
 
 // finishPlainForm sets plainFile, once every part is rebuilt. If the output is wrong, the job continues with the
 // published form, which the store verifies.
-func (j *job) finishPlainForm() {
+func (j *job) finishPlainForm() error {
 	output, r := j.worker.Output, j.rebuilder
 	hasher := sha256.New()
 	_, err := io.CopyBuffer(hasher, io.NewSectionReader(output, 0, j.plain.Size), make([]byte, 256<<10))
 	if actualHash := index.Hash(hasher.Sum(nil)); err == nil && actualHash != j.plain.SHA256 {
 		err = fmt.Errorf("plain form: %w: expected %s, actual %s", index.ErrHashMismatch, j.plain.SHA256, actualHash)
 	}
-	for _, download := range j.listDeltas() {
+	for _, download := range j.listSegments() {
 		if err == nil {
 			err = download.retainFile()
 		}
 	}
 	if err != nil {
 		j.reportFailure(err)
-		j.abandonPlainForm()
-		return
+		return j.abandonPlainForm()
 	}
 	j.plainFile = &PlainFile{file: output, size: j.worker.outputBytes, rebuilder: r}
 	j.worker.Output, j.worker.outputBytes = nil, 0
@@ -134,16 +137,17 @@ func (j *job) finishPlainForm() {
 		})
 		r.plainTimes[j.target.SHA256] = time.Now()
 	})
+	return nil
 }
 
 // resumePlainForm makes a job whose deltas are stored use them, because an earlier one may have reported its result.
 func (j *job) resumePlainForm() (err error) {
-	for _, download := range j.listDeltas() {
+	for _, download := range j.listSegments() {
 		if !j.rebuilder.config.Store.IsComplete(download.SHA256) {
 			return nil
 		}
 	}
-	for _, download := range j.listDeltas() {
+	for _, download := range j.listSegments() {
 		err = errors.Join(err, download.acquireFile())
 	}
 	j.rebuilder.updateState(func() { j.plan.MinimizesBytes = true })

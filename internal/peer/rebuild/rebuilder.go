@@ -17,6 +17,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/delta"
 	"pkgswarm/internal/delta/deltaworker"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/plainlist"
@@ -211,11 +212,15 @@ func (r *Rebuilder) rebuildPackage(ctx context.Context, location index.Location,
 	if pending := r.listPendingDeltas(location); len(pending) > 0 {
 		r.config.LateDeltas.FetchResults(ctx, pending)
 	}
+	form := delta.FormPublished
+	if plain.Size > 0 {
+		form = delta.FormPlain
+	}
 	for r.config.Mode != ModeOff && ctx.Err() == nil {
 		if !isAwaited(ctx) && !r.waitForInstallation(ctx, location.SHA256) {
 			break
 		}
-		chain, isFound := r.findChain(location)
+		chain, isFound := r.findChain(location, form)
 		if !isFound {
 			break
 		}

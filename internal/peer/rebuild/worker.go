@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"pkgswarm/internal/delta"
 	"pkgswarm/internal/delta/deltaworker"
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/peer/rebuild/planner"
@@ -76,7 +75,7 @@ func (j *job) reserveScratchSpace() error {
 	if j.worker.Base != nil {
 		uncompressedCount++
 	}
-	size, outputBytes := j.chain.sumSizes(), j.getOutputSize()-j.worker.outputBytes
+	size, outputBytes := j.sumDeltaSizes(), j.getOutputSize()-j.worker.outputBytes
 	for _, part := range j.parts {
 		size += uncompressedCount * part.PlainSize
 	}
@@ -93,17 +92,6 @@ func (j *job) reserveScratchSpace() error {
 	r.scratchBytes += size + outputBytes
 	j.worker.scratchBytes = size
 	j.worker.outputBytes += outputBytes
-	return nil
-}
-
-// copyRanges copies verified bytes of source to the same offsets of destination.
-func copyRanges(destination *os.File, source *partialDownload, ranges ...delta.Range) error {
-	for _, byteRange := range ranges {
-		content := io.NewSectionReader(source.file.NewReader(), byteRange.Offset, byteRange.Size)
-		if _, err := io.Copy(io.NewOffsetWriter(destination, byteRange.Offset), content); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 
@@ -138,7 +126,8 @@ func (j *job) startWorker() (err error) {
 		if download == j.lastDelta {
 			initialRange.Size = j.headerSize
 		}
-		if err := errors.Join(file.Truncate(download.Size), copyRanges(file, download, initialRange)); err != nil {
+		err = errors.Join(file.Truncate(download.wholeRange().Size), download.copyRanges(file, initialRange))
+		if err != nil {
 			return err
 		}
 	}
@@ -199,7 +188,7 @@ func (j *job) startParts(parts []planner.Part) error {
 				return err
 			}
 		}
-		if err := copyRanges(w.Deltas[len(w.Deltas)-1], j.lastDelta, part.Patch, part.Hints); err != nil {
+		if err := j.lastDelta.copyRanges(w.Deltas[len(w.Deltas)-1], listInputs(part)...); err != nil {
 			return err
 		}
 		w.startedParts[partIndex], w.progressTime = true, time.Now()
@@ -255,7 +244,7 @@ func (j *job) commitTarget() error {
 		j.countRebuiltBytes(missingBytes)
 	}
 	// The package's commit ends the fetches, so the deltas are committed first.
-	for _, download := range j.listDeltas() {
+	for _, download := range j.listSegments() {
 		if download.results != nil && download.countMissingBytes(download.wholeRange()) == 0 {
 			_ = download.commitFile() // After a failure, this peer does not share the delta.
 		}
@@ -267,7 +256,7 @@ func (j *job) commitTarget() error {
 func (j *job) countRebuiltBytes(byteCount int64) {
 	j.rebuiltBytes += byteCount
 	savedBytes := j.rebuiltBytes
-	for _, download := range j.listDeltas() {
+	for _, download := range j.listSegments() {
 		savedBytes -= download.Size - download.countMissingBytes(download.wholeRange())
 	}
 	// A counter never decreases.
