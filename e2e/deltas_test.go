@@ -112,10 +112,15 @@ func (s *swarm) requireRebuiltBytes(peer *testbed.Node, size int64) {
 	}
 }
 
+// listExportedDeltas returns the path of the first segment of each delta that has any segment in the archive.
 func (s *deltaSwarm) listExportedDeltas() []string {
 	paths, err := filepath.Glob(filepath.Join(s.ArchiveDirectory, deltapath.Prefix, "*"))
 	s.requireNoError(err)
-	return paths
+	for pathIndex, path := range paths {
+		firstPath, _ := deltapath.CutSegment(deltapath.Prefix + filepath.Base(path))
+		paths[pathIndex] = filepath.Join(s.ArchiveDirectory, firstPath)
+	}
+	return slices.Compact(paths)
 }
 
 // waitForExportedDeltas has a long timeout, because a worker runs at a low priority.

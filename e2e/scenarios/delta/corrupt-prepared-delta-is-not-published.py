@@ -5,8 +5,8 @@ Trigger: two bytes of the prepared delta rot in the origin's state directory bef
 Expected: the origin publishes the intact delta, at once or in a later generation. In the control nothing rots.
 """
 from lib import IS_CONTROL
-from lib.check import run_check, wait_until
-from lib.delta import BUILD_TIMEOUT_S, publish_packages, start_mirrored_cluster
+from lib.check import run_check, try_wait_until, wait_until
+from lib.delta import BUILD_TIMEOUT_S, publish_packages, read_exported_delta, start_mirrored_cluster
 from lib.package import build_version
 
 
@@ -22,8 +22,8 @@ def check_promise():
         publish_packages(cluster, [new_package])
         delta_paths = wait_until(lambda: list(cluster.archive_directory.glob(f".pkgswarm/deltas/*-{'[0-9a-f]' * 16}")),
                                  "the archive has a delta", BUILD_TIMEOUT_S)
-        is_intact = [path.read_bytes() for path in delta_paths] == [expected]
-        return is_intact, f"the published delta is intact: {is_intact}"
+        is_intact = try_wait_until(lambda: [read_exported_delta(path) for path in delta_paths] == [expected], 30)
+        return bool(is_intact), f"the published delta is intact: {bool(is_intact)}"
 
 
 run_check(check_promise)

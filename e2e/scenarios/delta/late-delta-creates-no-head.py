@@ -15,7 +15,7 @@ import sys
 
 from lib.check import run_check, wait_until
 from lib.cluster import start_cluster
-from lib.delta import DELTA_TIMEOUT_ARGUMENTS, pause_workers, publish_packages, wait_for_builds
+from lib.delta import DELTA_TIMEOUT_ARGUMENTS, list_stored_segments, pause_workers, publish_packages, wait_for_builds
 from lib.package import build_version, install_packages
 
 PACKAGE_SIZE = 2_000_000
@@ -52,7 +52,9 @@ def check_promise():
             cluster.rotate_key().check_returncode()
             origin.start_process()
         if "--lost-copy" in sys.argv and not IS_CONTROL:
-            origin.corrupt_stored_copy((origin.state_directory / f"deltas/{packages[1].sha256}-{packages[0].sha256}").read_bytes())
+            delta = (origin.state_directory / f"deltas/{packages[1].sha256}-{packages[0].sha256}").read_bytes()
+            for segment in list_stored_segments(origin, delta):
+                origin.corrupt_stored_copy(segment)
         if "--replicas" in sys.argv:
             wait_until(lambda: is_rebuilt(packages[1], generation), "the trackers have the delta", 60)
             origin.kill_process()

@@ -42,8 +42,10 @@ def check_promise():
         origin.run_command("withdraw", "--undo", target.sha256)
         result = publish_packages(cluster, packages)
         if "--lost-record" in sys.argv:
-            for delta_hash in re.findall(r"withdraw --undo (\w{64})", " ".join(result.get("warnings", []))):
-                origin.run_command("withdraw", "--undo", delta_hash)
+            segment_hashes = re.findall(r"withdraw --undo (\w{64})", " ".join(result.get("warnings", [])))
+            for segment_hash in segment_hashes:
+                origin.run_command("withdraw", "--undo", segment_hash)
+            if segment_hashes:
                 result = publish_packages(cluster, [*packages, build_version(cluster.directory, "last", "1", 1000, 10)])
         delta_count = result["delta_count"]
         withdrawn = tomllib.loads(origin.run_command("roster", "show")).get("withdrawn", [])

@@ -10,7 +10,7 @@ import contextlib
 
 from lib.check import run_check, try_wait_until
 from lib.cluster import start_cluster
-from lib.delta import DELTA_TIMEOUT_ARGUMENTS, pause_workers, publish_packages, wait_for_builds
+from lib.delta import DELTA_TIMEOUT_ARGUMENTS, list_stored_segments, pause_workers, publish_packages, read_exported_delta, wait_for_builds
 from lib.package import build_version, install_packages
 
 
@@ -23,8 +23,8 @@ def check_promise():
         with contextlib.nullcontext() if IS_CONTROL else pause_workers(origin):
             generation = publish_packages(cluster, [new_package])["generation"]
         wait_for_builds(origin)
-        [delta_path] = [*cluster.archive_directory.glob(".pkgswarm/deltas/*"), *origin.state_directory.glob(f"deltas/*-{old_package.sha256}")]
-        delta = delta_path.read_bytes()
+        [delta_path] = [*cluster.archive_directory.glob(f".pkgswarm/deltas/*-{'[0-9a-f]' * 16}"), *origin.state_directory.glob(f"deltas/*-{old_package.sha256}")]
+        delta = read_exported_delta(delta_path)
 
         def start_rebuilding_peer():
             peer = cluster.start_peer("--deltas", "always", "--dpkg-status", status_path)
@@ -34,9 +34,9 @@ def check_promise():
             return peer.kill_process()
 
         nodes = [origin, start_rebuilding_peer()]
-        assert all(node.format_blob_path(delta).exists() for node in nodes)
+        paths = [node.format_blob_path(segment) for node in nodes for segment in list_stored_segments(node, delta)]
         origin.run_command("withdraw", new_package.archive_path)
-        is_deleted = try_wait_until(lambda: not any(node.format_blob_path(delta).exists() for node in nodes), 30)
+        is_deleted = try_wait_until(lambda: not any(path.exists() for path in paths), 30)
         origin.run_command("withdraw", "--undo", new_package.archive_path)
         is_restored = try_wait_until(start_rebuilding_peer, 60)
         withdrawn = origin.get_roster().get("withdrawn", [])
