@@ -15,7 +15,7 @@ limit of server bytes held once the speed floor had taken its share.
 | Timers | Omitted. | The prototype marked 70% of the upgrades as unattended, but the product cannot tell, and the speed floor covers all. |
 | Compulsory bytes with prefetch | They include the files that peers prefetch and no client requests before the trace ends, and the report gives that part (up to a fifth in a day). | Clients' files only. A day would be charged for the first copies that the next day uses. Demand stays the clients' alone. |
 | Disk space | Packages that never change and are never requested shrink to 1 kB, and retired stored files are dropped. No transfer reads either. | A smaller archive, which would change the demand. |
-| The origin's copies to replicas | nftables counters of the packets among the origin and the replicas. A replica that was not in the majority gets the rest of its copy from the other one, which once added 55 MB to 82 MB. | The replicas' status, which is not counted outside the product; their interface counters, which include the peers' acknowledgements. |
+| The origin's copies to replicas | nftables counters of the packets among the origin and the replicas, at the sender, because its interface also counts the packets that its uplink drops. A replica that was not in the majority gets the rest of its copy from the other one, which once added 55 MB to 82 MB. | The replicas' status, which is not counted outside the product; their interface counters, which include the peers' acknowledgements. |
 
 ## Wire time
 

@@ -61,5 +61,8 @@ The model was then compared, unchanged, with the scheduler of commit 408ca113, w
 ## What remains
 
 - A single seed still differs by up to 16 points with the old scheduler, whose feedback loop amplifies small differences.
-- The p50 of the reference storm is 17% too low. The cause is not known; the event loop's limit of 50 wake-ups a second is not modeled.
+- The p50 of the reference storm is 17% too low, and 35% on seed 9113 with 100 peers (13.1 against about 20 s). That comes from the test bed,
+  which plays the earlier generations seconds before the storm. With `--restart-peers` the real p50 was 14.2 s, and with `--idle-time 125s` also 14.2 s;
+  the p99 was 27.6 and 28.4 s against a simulated 28.1 s (single runs on a busy host). The likely state is the neighbors' reported upgrade sizes, which last
+  2 minutes and decide which upgrades count as short. The default stays, so that results remain comparable with earlier ones.
 - A real comparison of BBR with CUBIC mirrors (34.8 against 41.9% offload) ran on a saturated host, and proves nothing.

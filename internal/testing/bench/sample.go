@@ -124,8 +124,8 @@ func (e *environment) listCopyHosts() (hosts []*testbed.Host) {
 func (e *environment) startCountingCopies(ctx context.Context) (err error) {
 	hosts := e.listCopyHosts()
 	for hostIndex, host := range hosts {
-		senders := slices.Delete(slices.Clone(hosts), hostIndex, hostIndex+1)
-		err = errors.Join(err, host.StartCountingFrom(ctx, senders...))
+		receivers := slices.Delete(slices.Clone(hosts), hostIndex, hostIndex+1)
+		err = errors.Join(err, host.StartCountingTo(ctx, receivers...))
 	}
 	return err
 }

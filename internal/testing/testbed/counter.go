@@ -8,17 +8,17 @@ import (
 
 const ethernetHeaderSize = 14
 
-// StartCountingFrom makes the host count the frames that it receives from senders. It may be called once.
-func (h *Host) StartCountingFrom(ctx context.Context, senders ...*Host) error {
+// StartCountingTo makes the host count the frames that it sends to receivers. It may be called once.
+func (h *Host) StartCountingTo(ctx context.Context, receivers ...*Host) error {
 	return h.ApplyFirewall(ctx, fmt.Sprintf(`table ip counting {
-		counter received {}
-		chain input { type filter hook input priority 0; ip saddr %s counter name received; }
-	}`, formatAddressSet(senders)))
+		counter sent {}
+		chain output { type filter hook output priority 0; ip daddr %s counter name sent; }
+	}`, formatAddressSet(receivers)))
 }
 
-// ReadCountedBytes returns the size of the frames since [Host.StartCountingFrom].
+// ReadCountedBytes returns the size of the frames since [Host.StartCountingTo].
 func (h *Host) ReadCountedBytes(ctx context.Context) (int64, error) {
-	output, err := h.RunCommand(NewCommand(ctx, "nft", "list", "counter", "ip", "counting", "received"))
+	output, err := h.RunCommand(NewCommand(ctx, "nft", "list", "counter", "ip", "counting", "sent"))
 	if err != nil {
 		return 0, err
 	}

@@ -47,6 +47,10 @@ func (s *Scheduler) recordOriginUpload(sub *subscription, pieceIndex int) {
 	b := sub.blob
 	b.origin.covered.Set(uint(pieceIndex))
 	b.origin.updatedAt = s.now
+	if sub.neighbor.isMirror {
+		// A replica forwards nothing to ordinary peers, so its copy must not use up theirs.
+		return
+	}
 	record := s.sentRecords[b.Key]
 	if record == nil {
 		record = &sentRecord{}

@@ -34,6 +34,22 @@ func TestRepeatedPiecesDoNotKeepTheOriginFromSendingTheOthers(t *testing.T) {
 	}
 }
 
+func TestCopyForAReplicaDoesNotUseUpTheFirstCopyOfPeers(t *testing.T) {
+	r, sub := newOriginRecorder(storedBlob)
+	for pieceIndex := range storedBlob.PieceCount() / 2 {
+		r.recordOriginUpload(sub, pieceIndex)
+	}
+	replica := &subscription{blob: sub.blob, neighbor: &neighbor{isMirror: true}}
+	for pieceIndex := range storedBlob.PieceCount() {
+		r.recordOriginUpload(replica, pieceIndex)
+	}
+	sub.neighbor.offers = nil
+	r.recomputeCoveredPieces(sub.blob)
+	if lastIndex := uint(storedBlob.PieceCount() - 1); sub.blob.origin.covered.Test(lastIndex) {
+		t.Errorf("piece %d, which only a replica that has left received: expected uncovered, actual covered", lastIndex)
+	}
+}
+
 func TestRecomputationKeepsThePiecesOfUnansweredOffersReserved(t *testing.T) {
 	r, sub := newOriginRecorder(storedBlob)
 	expected := sub.blob.origin.covered.Count()
