@@ -125,6 +125,7 @@ The last column names what a later entry replaces.
 | [replaced-tests-after-0.2.1](replaced-tests-after-0.2.1.md) | The check of every replaced test | |
 | [independent-checks](independent-checks.md) | Attempts to break holds, fallback, replicas and guides | |
 | [cost-of-0.2.1](cost-of-0.2.1.md) | What the fixes of 0.2.1 cost | |
+| [storm-bytes-after-0.2.1](storm-bytes-after-0.2.1.md) | The spread of the reference storm's server bytes | |
 | [ci-phases](ci-phases.md) | CI in three phases, with one runner | |
 | [scenario-names](scenario-names.md) | Old and new names of the scenarios | |
 | [old-release-tests](old-release-tests.md) | The tests of old releases | |
