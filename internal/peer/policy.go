@@ -39,7 +39,7 @@ func (p *peer) applyPolicy() {
 		p.exchange.SetContentServers(others.ContentServers())
 		p.servers.SetMirrorRates(roster.MirrorRates)
 		p.exchange.SetMirrorPolicy(exchange.MirrorPolicy{
-			HasStrictFloor: roster.StrictSpeedFloor, NeedsGrants: len(roster.MirrorRates) == len(roster.Mirrors),
+			HasStrictFloor: roster.StrictSpeedFloor, Rates: roster.ListMirrorRates(),
 		})
 		p.tracker.SetTrackers(roster.Trackers)
 		if err := p.store.Withdraw(withdrawn); err != nil {

@@ -38,9 +38,7 @@ func describePublished(state *index.SignedState) sourcetable.Published {
 	if state.Head != nil {
 		published.NextPieceNumber = index.BlobKey(state.Head.NextPieceNumber)
 	}
-	for _, mirrorURL := range state.Roster.Mirrors {
-		published.MirrorRates = append(published.MirrorRates, state.Roster.MirrorRates[mirrorURL])
-	}
+	published.MirrorRates = state.Roster.ListMirrorRates()
 	return published
 }
 

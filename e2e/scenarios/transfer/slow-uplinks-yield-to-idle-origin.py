@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""A limit that N13 and N16 permit: above 32 KiB/s, peers use an idle origin only within the trackers' budget.
+"""A few slow peers do not exchange a large package for minutes beside an idle origin.
 
 Trigger: only the origin has a package of 64 MB. Three peers that upload at 250 kB/s request it at once.
 Expected: all have the package within 25 s. In the control, the peers have no upload limit.
 """
-# expected-failure: of 3 peers finished
 
 from lib import IS_CONTROL
 

@@ -105,6 +105,14 @@ func (r *Roster) SetVoters(voters []Tracker) {
 // IsWithdrawn reports whether contentHash is in r.Withdrawn.
 func (r Roster) IsWithdrawn(contentHash Hash) bool { return slices.Contains(r.Withdrawn, contentHash) }
 
+// ListMirrorRates returns the rate of each mirror, which is zero for one without a limit.
+func (r Roster) ListMirrorRates() (rates []int64) {
+	for _, mirrorURL := range r.Mirrors {
+		rates = append(rates, r.MirrorRates[mirrorURL])
+	}
+	return rates
+}
+
 // SetMirror adds mirrorURL unless it is listed, and sets its rate. A rate of zero removes the limit.
 func (r *Roster) SetMirror(mirrorURL string, rate int64) {
 	if !slices.Contains(r.Mirrors, mirrorURL) {

@@ -1,9 +1,6 @@
 package scheduler
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // A download that no client awaits takes from servers only first copies, and from peers only what no client needs.
 
@@ -24,11 +21,16 @@ func (s *Scheduler) isBackground(d *download) bool {
 // does a download at a content server. Between downloaders, an inherited class would circulate and never end.
 func (s *Scheduler) reportsBackground(n *neighbor, d *download) bool {
 	inheritsClass := d.relay.active || n.kind == contentServerNeighbor
-	return s.isBackground(d) && (!inheritsClass || !d.hasAwaitingSubscriber())
+	return s.isBackground(d) && (!inheritsClass || d.countAwaitingSubscribers() == 0)
 }
 
-func (d *download) hasAwaitingSubscriber() bool {
-	return slices.ContainsFunc(d.subscriptions, func(sub *subscription) bool { return !sub.isBackground })
+func (d *download) countAwaitingSubscribers() (subscriberCount int) {
+	for _, sub := range d.subscriptions {
+		if !sub.isBackground {
+			subscriberCount++
+		}
+	}
+	return subscriberCount
 }
 
 // maintainBackground follows each maintenance interval of d. It repeats the progress of d if its class has changed.
@@ -37,7 +39,7 @@ func (s *Scheduler) maintainBackground(d *download) {
 	if isBackground && s.isOverdue(d) {
 		d.background.overdueTime += activeMaintenanceInterval
 	}
-	isInherited := isBackground && d.hasAwaitingSubscriber()
+	isInherited := isBackground && d.countAwaitingSubscribers() > 0
 	hasChanged := isBackground != d.background.isReported
 	if !hasChanged && isInherited == d.background.isInherited {
 		return

@@ -301,7 +301,6 @@ func (s *Scheduler) maintainDownloads() {
 	s.expireServerRequests()
 	s.maintainMirrorBypass()
 	s.maintainSpareUse()
-	defer s.fillServerRequests()
 	for _, d := range s.downloads.values {
 		if d.ended || !d.started {
 			continue
@@ -327,4 +326,6 @@ func (s *Scheduler) maintainDownloads() {
 		s.reclaimDelegations(d)
 		s.delegateLease(d)
 	}
+	s.fillServerRequests()
+	s.measureMirrors()
 }

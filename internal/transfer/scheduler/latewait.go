@@ -14,50 +14,98 @@ const (
 	// The schedule has no bytes due at scheduleStart, and all of them at minScheduleEnd.
 	scheduleStart  = 3 * time.Second
 	minScheduleEnd = 5500 * time.Millisecond
-	// Once the downlink is measured, the schedule may take scheduleStretch times as long as its peak rate would.
-	scheduleStretch = 1.2
+	// If the mirrors are known to need longer, it ends scheduleStretch times their time after scheduleStart.
+	scheduleStretch = 1.3
 	// scheduleLeadTime covers the latency of a grant and of a request.
 	scheduleLeadTime = 400 * time.Millisecond
 	// The downlink counts as measured once mirrors have not raised its peak rate by minPeakGrowth in peakSettleTime.
 	peakSettleTime = 600 * time.Millisecond
 	minPeakGrowth  = 1.15
+	// Rare files wait until the common ones need only rareTimeFactor times as long, plus rareLeadTime.
+	rareTimeFactor = 2
+	rareLeadTime   = time.Second
 )
 
 // waitSchedule is the progress of one wait.
 type waitSchedule struct {
 	// receivedBytes counts only awaited downloads.
 	receivedBytes int64
+	// hasRequested is set once the wait has been behind.
+	hasRequested bool
 	// The peak rate was last seen to grow, to settlingRate, at settlingAt. That is zero while no mirror helps.
 	settlingRate float64
 	settlingAt   time.Duration
 	isMeasured   bool
+	// coversRareFiles is set while the wait would not end sooner if its rare files arrived at once.
+	coversRareFiles bool
+	// sharedTime is the most time that the mirrors would have needed for the other downloaders of the awaited files.
+	sharedTime time.Duration
 }
 
 // countLateBytes returns the bytes by which the wait would be behind its schedule after the open server requests.
 func (s *Scheduler) countLateBytes() int64 {
 	schedule := &s.spare.schedule
-	elapsed := s.now + scheduleLeadTime - s.spare.startedAt - scheduleStart
-	if elapsed <= 0 {
+	start := scheduleStart + scaleDuration(schedule.sharedTime, scheduleStretch-1)
+	elapsed := s.now + scheduleLeadTime - s.spare.startedAt
+	if elapsed <= start {
 		return 0
 	}
 	totalBytes := schedule.receivedBytes + s.downlink.awaitedBytes
-	duration := minScheduleEnd - scheduleStart
+	mirrorTime := schedule.sharedTime
 	if schedule.isMeasured {
-		duration = max(duration, pacer.ComputeTransferTime(totalBytes, s.downlink.peakRate/scheduleStretch))
+		mirrorTime = max(mirrorTime, pacer.ComputeTransferTime(totalBytes, s.downlink.peakRate))
 	}
-	dueBytes := int64(float64(totalBytes) * float64(elapsed) / float64(duration))
+	end := max(minScheduleEnd, scheduleStart+scaleDuration(mirrorTime, scheduleStretch))
+	dueBytes := int64(float64(totalBytes) * float64(elapsed-start) / float64(end-start))
 	return dueBytes - schedule.receivedBytes - int64(s.countOutstandingBytes())
+}
+
+// awaitsOnlyNeighbors reports whether the mirrors of a late wait are idle, because neighbors owe all of its rest.
+func (s *Scheduler) awaitsOnlyNeighbors() bool {
+	return s.spare.schedule.hasRequested && len(s.servers.requests) == 0 && s.hasSpareGrant() &&
+		s.now >= s.spare.pausedUntil && s.now-s.servers.mirrorPieceAt < serverWindowTime &&
+		s.downlink.awaitedBytes <= int64(s.downlink.inboundBytes) && s.countLateBytes() >= s.downlink.awaitedBytes/2
+}
+
+// measureSharing accounts for the other downloaders, with which a client without pkgswarm would share the mirrors.
+func (s *Scheduler) measureSharing() {
+	var sharedBytes int64
+	for _, d := range s.downloads.values {
+		if d.hasClient() && len(d.subscriptions) > 0 {
+			// The subscribers show which share of the downloaders has a client too.
+			otherCount := d.countOtherDownloaders() * d.countAwaitingSubscribers() / len(d.subscriptions)
+			sharedBytes += d.Size * int64(otherCount)
+		}
+	}
+	sharedTime := pacer.ComputeTransferTime(sharedBytes, s.mirrorPolicy.estimateCapacity())
+	s.spare.schedule.sharedTime = max(s.spare.schedule.sharedTime, sharedTime)
+}
+
+func (d *download) countOtherDownloaders() int {
+	return max(d.request.downloaderCount, d.peakSubscriberCount)
 }
 
 // measureDownlink detects that a wait stays behind its schedule although mirrors no longer raise its rate.
 func (s *Scheduler) measureDownlink() {
 	schedule := &s.spare.schedule
 	switch {
-	case len(s.servers.requests) == 0 || s.countLateBytes() <= 0:
+	case s.hasServerCapacity() || s.countLateBytes() <= 0:
 		schedule.settlingAt = 0
 	case schedule.settlingAt == 0 || s.downlink.peakRate > minPeakGrowth*schedule.settlingRate:
 		schedule.settlingAt, schedule.settlingRate = s.now, s.downlink.peakRate
 	case s.now-schedule.settlingAt >= peakSettleTime && s.servers.mirrorPieceAt > schedule.settlingAt:
 		schedule.isMeasured = true
 	}
+}
+
+// compareRareAndCommonBytes leaves the rare files of a wait to their holders while the common ones need much longer.
+func (s *Scheduler) compareRareAndCommonBytes() {
+	var rareBytes int64
+	for _, d := range s.downloads.values {
+		if d.hasClient() && (d.request.answered || !s.tracker.connected) && !d.isCommon() {
+			rareBytes += d.countNetworkBytes()
+		}
+	}
+	leadBytes := float64(rareTimeFactor*rareBytes) + rareLeadTime.Seconds()*s.downlink.totalRate.Read(s.now)
+	s.spare.schedule.coversRareFiles = float64(s.downlink.awaitedBytes-rareBytes) > leadBytes
 }

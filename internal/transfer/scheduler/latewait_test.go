@@ -11,8 +11,8 @@ import (
 // waitCase is the download of one blob from a neighbor and a mirror. Rates are in bytes per second.
 type waitCase struct {
 	holderCount                int
-	policy                     MirrorPolicy
-	lacksTracker               bool
+	signedRate                 int64
+	isStrict, lacksTracker     bool
 	neighborRate, downlinkRate float64
 }
 
@@ -22,7 +22,7 @@ var waitBlob = index.Blob{Key: 5000, Size: 1000 * index.MinPieceSize}
 func (c waitCase) playWait() (wait time.Duration, mirrorShare float64) {
 	const step = 10 * time.Millisecond
 	r := newRecorder()
-	r.SetMirrorPolicy(c.policy)
+	r.SetMirrorPolicy(MirrorPolicy{HasStrictFloor: c.isStrict, Rates: []int64{c.signedRate}})
 	r.SetTrackerConnected(!c.lacksTracker)
 	startedAt := r.now
 	r.StartDownload(Download{Blob: waitBlob, HasPieceHashes: true, Demand: Demand{Client: 1}})
@@ -71,7 +71,7 @@ func TestMirrorsSendOnlyWhatKeepsTheSpeedFloor(t *testing.T) {
 			"half-sufficient holders": {waitCase{holderCount: 4, neighborRate: sufficientRate / 2}, commonFloor, 0.55},
 			"sufficient holders":      {waitCase{holderCount: 4, neighborRate: sufficientRate}, commonFloor, 0.03},
 			"signed strict floor": {
-				waitCase{holderCount: 4, neighborRate: 1e5, policy: MirrorPolicy{HasStrictFloor: true}}, strictFloor, 1,
+				waitCase{holderCount: 4, neighborRate: 1e5, isStrict: true}, strictFloor, 1,
 			},
 		} {
 			test.downlinkRate = downlinkRate
@@ -84,7 +84,7 @@ func TestMirrorsSendOnlyWhatKeepsTheSpeedFloor(t *testing.T) {
 }
 
 func TestSignedRatesApplyWithoutATracker(t *testing.T) {
-	test := waitCase{lacksTracker: true, policy: MirrorPolicy{NeedsGrants: true}, neighborRate: 1e6, downlinkRate: 1e8}
+	test := waitCase{lacksTracker: true, signedRate: 1, neighborRate: 1e6, downlinkRate: 1e8}
 	if _, share := test.playWait(); share > 0 {
 		t.Errorf("expected no bytes from the mirror, actual a share of %g", share)
 	}

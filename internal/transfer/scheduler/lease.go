@@ -97,14 +97,18 @@ func (s *Scheduler) isForwardingLimited(d *download) bool {
 	return len(d.subscriptions) > 0 && s.uploadLimit.Enabled && s.servers.forwardedAt > s.now+maxForwardingBacklog
 }
 
+// isSpreading reports whether sessions deliver d. A neighbor's claim to have a piece counts only then.
+func (s *Scheduler) isSpreading(d *download) bool {
+	return d.rate.Read(s.now) > 0 && s.now-d.progressAt < maxFallbackDelay
+}
+
 // takeLeasedPieces moves up to limit pieces from the lease to request, and reports whether there were any.
 func (s *Scheduler) takeLeasedPieces(d *download, limit int, request *ServerRequest) bool {
 	l := &d.lease
 	if !l.hasPieces() || !d.request.answered || s.isForwardingLimited(d) {
 		return false
 	}
-	// A neighbor's claim to have a piece counts only while sessions deliver the blob.
-	isSpreading := d.rate.Read(s.now) > 0 && s.now-d.progressAt < maxFallbackDelay
+	isSpreading := s.isSpreading(d)
 	for pieceIndex := range l.pieces.Clone().EachSet() {
 		if d.excluded.Test(pieceIndex) || (isSpreading && d.availability[pieceIndex] > 0) {
 			l.pieces.Clear(pieceIndex)

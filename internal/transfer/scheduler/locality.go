@@ -146,7 +146,17 @@ func (s *Scheduler) removeLocalPieces(d *download, candidates []int) []int {
 }
 
 // listExcludedPieces returns the pieces that n should not offer.
-func (d *download) listExcludedPieces(n *neighbor) *bitset.BitSet {
+func (s *Scheduler) listExcludedPieces(n *neighbor, d *download) *bitset.BitSet {
+	if s.declinesAvailablePieces(n, d) {
+		d.servers.hasExcludedAvailable = true
+		excluded := d.excluded.Clone()
+		for pieceIndex, copyCount := range d.availability {
+			if copyCount > 0 {
+				excluded.Set(uint(pieceIndex))
+			}
+		}
+		return excluded
+	}
 	if n.kind == RemoteNeighbor && d.locality.deferred.Any() {
 		return d.excluded.Union(&d.locality.deferred)
 	}

@@ -1,11 +1,17 @@
 package scheduler
 
-import "time"
+import (
+	"time"
+
+	"pkgswarm/internal/transfer/pacer"
+)
 
 const (
 	originRetryInterval = time.Second
 	// originIdleTimeout keeps the session open from the index fetch until the upgrade.
 	originIdleTimeout = 6 * time.Second
+	// maxExchangeTime is the longest that a client waits for a few other downloaders beside an idle origin.
+	maxExchangeTime = 30 * time.Second
 	// maxIndexUpdateSize is the size up to which a blob is worth several copies from the origin.
 	maxIndexUpdateSize = 256 << 10
 )
@@ -59,16 +65,34 @@ func (s *Scheduler) maintainOriginSession(d *download) {
 	}
 	s.detectSilence(d)
 	s.assignContentServer(d)
+	f.outlastsSwarm = d.hasClient() && !d.isCommon() && (f.outlastsSwarm || s.wouldOutlastSwarm(d))
 	isOnlyDownloader := d.lease.isHolder && d.peakSubscriberCount == 0
 	asksForResend := !d.relay.active && (d.needsOriginResend() || d.lease.supplementBytes > 0 || isOnlyDownloader)
 	hasChanged := asksForResend != f.asksForResend || d.peakSubscriberCount > 2*f.reportedSubscriberCount
 	f.asksForResend = asksForResend
-	if c := f.contentServer; c.neighbor != nil && hasChanged {
+	if c := f.contentServer; c.neighbor != nil && f.hasExcludedAvailable && !s.declinesAvailablePieces(c.neighbor, d) {
+		f.hasExcludedAvailable = false
+		s.subscribe(c.neighbor, d)
+	} else if c.neighbor != nil && hasChanged {
 		s.reportProgress(c.neighbor, d)
 	} else if c.neighbor == nil && !c.isConnecting && s.allowsOriginSession(d) && s.now >= c.retryAt {
 		c.isConnecting, c.dialedAt = true, s.now
 		s.Effects.ConnectContentServer(c.id)
 	}
+}
+
+// declinesAvailablePieces reports whether n is a content server from which d takes no piece that a neighbor has.
+// The first copy of such a piece may have come from a mirror, of which the server knows nothing.
+func (s *Scheduler) declinesAvailablePieces(n *neighbor, d *download) bool {
+	return n.kind == contentServerNeighbor && !d.servers.asksForResend && !d.relay.active &&
+		s.isSpreading(d) && s.now-d.progressAt < stallThreshold
+}
+
+// wouldOutlastSwarm reports whether d and a few other downloads would keep exchanging pieces long after all others.
+func (s *Scheduler) wouldOutlastSwarm(d *download) bool {
+	return s.now-d.startedAt > stallThreshold &&
+		pacer.ComputeTransferTime(d.countNetworkBytes(), d.rate.Read(s.now)) > maxExchangeTime &&
+		s.countDownloadingNeighbors() < minRelayFanOut
 }
 
 // admitOriginPiece reports whether to accept a piece on the origin session.
@@ -87,7 +111,8 @@ func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int) bool {
 // That includes a late download that NATs separate from the receivers of the first copy.
 func (d *download) needsOriginResend() bool {
 	isSeparated := d.request.blockedCount > 0 && d.peakSubscriberCount < minSourceCount && d.level >= supplementLevel
-	return d.servers.isIndexUpdate || d.servers.bypassesPeers || d.level == fallbackLevel || isSeparated
+	f := &d.servers
+	return f.isIndexUpdate || f.bypassesPeers || f.outlastsSwarm || d.level == fallbackLevel || isSeparated
 }
 
 // usesOriginSession reports whether d leaves the origin's HTTP interface alone. In a session the origin

@@ -49,7 +49,7 @@ func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 		progress.Resend, progress.MirrorMiss = d.servers.asksForResend, s.now < d.servers.mirrorRetryAt
 		d.servers.reportedSubscriberCount = d.peakSubscriberCount
 	}
-	if excluded := d.listExcludedPieces(n); excluded.Any() {
+	if excluded := s.listExcludedPieces(n, d); excluded.Any() {
 		progress.Excluded = encodePieceSet(excluded, uint(findFirstClear(excluded)))
 		if !slices.Contains(d.sources, n) {
 			d.sources = append(slices.DeleteFunc(d.sources, func(source *neighbor) bool { return source.removed }), n)

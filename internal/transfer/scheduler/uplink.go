@@ -45,7 +45,7 @@ func newUplink(isOrigin bool) uplink {
 		limits := pacer.Limits{MaxWindow: 48 << 20, MinRate: minOriginRate, MaxDelaySamples: 64}
 		return uplink{Pacer: pacer.New(limits), acceptance: 1, minAcceptance: 0.2}
 	}
-	limits := pacer.Limits{MaxWindow: 8 << 20, MaxDelaySamples: 8}
+	limits := pacer.Limits{MaxWindow: 24 << 20, MaxDelaySamples: 8}
 	return uplink{Pacer: pacer.New(limits), acceptance: 1, minAcceptance: 0.6}
 }
 
