@@ -88,10 +88,14 @@ func (p *peer) runNeighborRedials(ctx context.Context) {
 	})
 }
 
-// runContactSaving writes the past neighbors to disk periodically, if they have changed, and when ctx ends.
+// runContactSaving writes the past neighbors and the uplink periodically, if they have changed, and when ctx ends.
 func (p *peer) runContactSaving(ctx context.Context) {
 	for isRunning := true; isRunning; {
 		isRunning = notify.WaitForDelay(ctx, contactSavingInterval)
-		p.local.UpdateOrLog(func(state *localstate.State) { state.Contacts = p.heads.ListContacts() })
+		stats := p.exchange.Stats()
+		p.local.UpdateOrLog(func(state *localstate.State) {
+			state.Contacts = p.heads.ListContacts()
+			state.RecordUplink(localstate.Uplink{Network: stats.Network, Rate: stats.UplinkRate})
+		})
 	}
 }

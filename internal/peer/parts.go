@@ -156,6 +156,8 @@ func (p *peer) handleTrackerConnect(self discovery.Contact) {
 	p.endpoint.SetSelf(self)
 	p.exchange.SetSelf(self)
 	p.exchange.SetTrackerConnected(true)
+	network := localstate.DeriveNetwork(self.Address.Addr())
+	p.exchange.SetNetwork(network, p.local.State().FindUplinkRate(network))
 	p.lateDeltas.HandleConnect()
 	p.heads.SetTrackerReliable(true)
 	p.changes.NotifyAll()

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -223,6 +224,11 @@ func (e *Exchange) Prioritize(key index.BlobKey, pieceIndex int) {
 // SetUploadPolicy replaces the upload policy.
 func (e *Exchange) SetUploadPolicy(policy UploadPolicy) {
 	e.postEvent(func() { e.scheduler.SetUploadPolicy(policy) })
+}
+
+// SetNetwork is [scheduler.Scheduler.SetNetwork].
+func (e *Exchange) SetNetwork(network netip.Prefix, rememberedRate int64) {
+	e.postEvent(func() { e.scheduler.SetNetwork(network, rememberedRate) })
 }
 
 // SetMirrorPolicy replaces the mirror policy.

@@ -3,6 +3,7 @@ package exchange
 import (
 	"cmp"
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -39,6 +40,9 @@ type Stats struct {
 	BytesDuplicate int64
 	NeighborCount  int
 	BannedCount    int
+	// UplinkRate, in bytes per second, was measured on Network. It is zero while it is unknown.
+	Network    netip.Prefix
+	UplinkRate int64
 
 	// The remaining fields are zero on an idle node.
 	DownloadCount  int
@@ -98,6 +102,7 @@ func (e *Exchange) publishStats() {
 	e.stats.NeighborCount = e.scheduler.NeighborCount()
 	e.stats.RemainingBytes = e.scheduler.RemainingBytes()
 	e.stats.ServerBytes = e.scheduler.ServerBytes()
+	e.stats.Network, e.stats.UplinkRate = e.scheduler.DescribeUplink()
 	e.stats.Resources = e.scheduler.CountResources()
 	e.stats.DownloadCount = len(e.downloads)
 	e.stats.DownloadSlotCount = e.slots.usedCount

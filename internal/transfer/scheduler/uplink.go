@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"net/netip"
 	"time"
 
 	"pkgswarm/internal/transfer/pacer"
@@ -57,6 +58,23 @@ func (u *uplink) needsOffer(now time.Duration) bool {
 func (u *uplink) computeCredit(now time.Duration) int {
 	rate := u.PredictRate(now)
 	return int(min(max(rate*creditTime.Seconds(), minCredit), rate, maxCredit))
+}
+
+// SetNetwork follows each connection to a tracker. rememberedRate is the rate of the uplink that was measured
+// on network before, in bytes per second, or zero. It applies only if the network has changed.
+func (s *Scheduler) SetNetwork(network netip.Prefix, rememberedRate int64) {
+	u := &s.uplinks[wideAreaLink]
+	if network != s.network && rememberedRate > 0 {
+		u.SetMeasuredRate(float64(min(rememberedRate, maxUploadRate)))
+	}
+	s.network = network
+	// The tracker weighs holders by their rate, which every announce carries.
+	s.spare.needsReport = s.spare.needsReport || u.PeakRate() > 0
+}
+
+// DescribeUplink returns the current network, and the uplink's rate in bytes per second or zero.
+func (s *Scheduler) DescribeUplink() (network netip.Prefix, rate int64) {
+	return s.network, int64(s.uplinks[wideAreaLink].PeakRate())
 }
 
 // uploadLimit is the configured upload policy.
