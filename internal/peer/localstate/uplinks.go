@@ -37,7 +37,8 @@ func (s *State) FindUplinkRate(network netip.Prefix) int64 {
 // RecordUplink stores a measurement, unless it is within a quarter of the stored one and so not worth a write.
 func (s *State) RecordUplink(uplink Uplink) {
 	storedRate := s.FindUplinkRate(uplink.Network)
-	if !uplink.Network.IsValid() || uplink.Rate <= 0 || 4*max(uplink.Rate-storedRate, storedRate-uplink.Rate) < storedRate {
+	difference := max(uplink.Rate-storedRate, storedRate-uplink.Rate)
+	if !uplink.Network.IsValid() || uplink.Rate <= 0 || difference < storedRate/4 {
 		return
 	}
 	others := slices.DeleteFunc(slices.Clone(s.Uplinks), func(other Uplink) bool {

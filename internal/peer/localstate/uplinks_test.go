@@ -13,7 +13,8 @@ func TestUplinkRatesOfTheLatestNetworksAreKept(t *testing.T) {
 			state.RecordUplink(Uplink{network, rate})
 		}
 	}
-	for address, expected := range map[string]int64{"10.0.0.1": 0, "10.1.7.7": 1000, "::ffff:10.8.0.1": 1000, "::1": 0} {
+	expectedRates := map[string]int64{"10.0.0.1": 0, "10.1.7.7": 1000, "::ffff:10.8.0.1": 1000, "::1": 0}
+	for address, expected := range expectedRates {
 		if actual := state.FindUplinkRate(DeriveNetwork(netip.MustParseAddr(address))); actual != expected {
 			t.Errorf("%s: expected the rate %d, actual %d", address, expected, actual)
 		}

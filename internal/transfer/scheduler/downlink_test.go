@@ -31,3 +31,16 @@ func TestRejectionsCountOnceForEachAnswer(t *testing.T) {
 		t.Errorf("expected disconnect reason %v, actual %v", ErrWithheld, r.disconnectReason)
 	}
 }
+
+func TestOneNeighborOwesLittleUntilItHasDelivered(t *testing.T) {
+	r := newRecorder()
+	r.start(Download{Blob: storedBlob, HasPieceHashes: true}, discovery.FileReply{HolderCount: 9})
+	r.receive(newCompleteOffer(storedBlob, maxCredit>>10))
+	firstBytes := r.downlink.inboundBytes
+	r.deliverAccepted()
+	r.receive(newCompleteOffer(storedBlob, maxCredit>>10))
+	if secondBytes := r.downlink.inboundBytes; firstBytes != baseNeighborLimit || secondBytes <= firstBytes {
+		t.Errorf("expected %d accepted bytes and then more, actual %d and %d",
+			baseNeighborLimit, firstBytes, secondBytes)
+	}
+}

@@ -1,11 +1,13 @@
 package scheduler
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/sessionpb"
 )
 
 // waitCase is the download of one blob from a neighbor and a mirror. Rates are in bytes per second.
@@ -87,5 +89,50 @@ func TestSignedRatesApplyWithoutATracker(t *testing.T) {
 	test := waitCase{lacksTracker: true, signedRate: 1, neighborRate: 1e6, downlinkRate: 1e8}
 	if _, share := test.playWait(); share > 0 {
 		t.Errorf("expected no bytes from the mirror, actual a share of %g", share)
+	}
+}
+
+// findFirstSpareRequest returns the time at which r first requests spare capacity for key, or limit.
+func (r *recorder) findFirstSpareRequest(key index.BlobKey, limit time.Duration) (elapsed time.Duration) {
+	for ; elapsed < limit; elapsed += activeMaintenanceInterval {
+		r.HandleReply(discovery.Reply{Spare: &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes}})
+		if slices.ContainsFunc(r.requests, func(request *ServerRequest) bool {
+			return request.Key == key && request.UsesSpareCapacity
+		}) {
+			break
+		}
+		r.advanceBy(activeMaintenanceInterval)
+	}
+	return elapsed
+}
+
+func TestRareFileWaitsOnlyBehindMuchLargerCommonOnes(t *testing.T) {
+	for commonSize, isDeferred := range map[int64]bool{missingBlob.Size: false, 10 * missingBlob.Size: true} {
+		r := newRecorder()
+		client := Demand{Client: 1}
+		r.start(Download{Blob: missingBlob, Demand: client}, discovery.FileReply{HolderCount: 1})
+		r.start(Download{Blob: index.Blob{Key: 5000, Size: commonSize}, Demand: client},
+			discovery.FileReply{HolderCount: 9})
+		if actual := r.findFirstSpareRequest(missingBlob.Key, time.Second); (actual > 0) != isDeferred {
+			t.Errorf("%d common bytes: expected a deferred request: %t, actual one after %v",
+				commonSize, isDeferred, actual)
+		}
+	}
+}
+
+func TestOnlyOtherWaitingClientsPostponeTheSchedule(t *testing.T) {
+	for _, isBackground := range []bool{false, true} {
+		r := newRecorder()
+		r.SetMirrorPolicy(MirrorPolicy{Rates: []int64{0}})
+		r.start(Download{Blob: waitBlob, Demand: Demand{Client: 1}},
+			discovery.FileReply{HolderCount: 9, DownloaderCount: 60})
+		r.receive(&sessionpb.Message{
+			SubscribedKeys: []uint64{uint64(waitBlob.Key)},
+			Progress:       []*sessionpb.Progress{{Key: uint64(waitBlob.Key), Background: isBackground}},
+		})
+		if actual := r.findFirstSpareRequest(waitBlob.Key, scheduleStart); (actual < scheduleStart) != isBackground {
+			t.Errorf("background %t: expected a request before %v only beside prefetches, actual after %v",
+				isBackground, scheduleStart, actual)
+		}
 	}
 }

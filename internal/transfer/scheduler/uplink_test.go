@@ -16,7 +16,8 @@ func TestRememberedUplinkIsAnnouncedAndAppliesOnlyOnANewNetwork(t *testing.T) {
 		r.SetNetwork(step.network, step.rememberedRate)
 		r.Advance()
 		if len(r.announces) != 1 || r.announces[0].UploadRate != step.expectedRate {
-			t.Errorf("step %d: expected an announce of the rate %d, actual %+v", stepIndex, step.expectedRate, r.announces)
+			t.Errorf("step %d: expected an announce of the rate %d, actual %+v",
+				stepIndex, step.expectedRate, r.announces)
 		}
 	}
 }
