@@ -11,7 +11,9 @@ import (
 func (p *peer) newLateDeltaResolver() *latedelta.Resolver {
 	return latedelta.New(latedelta.Config{
 		Swarm: p.swarm, Catalog: p.catalog.Reader, Logger: p.logger, ReadState: p.states.State,
-		SendQuery: func(ids []index.DeltaID, serial uint64) bool { return p.tracker.QueryLateDeltas(ids, serial) },
+		SendQuery: func(ids []index.DeltaID, serial uint64) (isConnected, isSupported bool) {
+			return p.tracker.QueryLateDeltas(ids, serial)
+		},
 	})
 }
 

@@ -29,8 +29,9 @@ type Config struct {
 	Logger  *slog.Logger
 	// ReadState returns the newest signed state, or nil.
 	ReadState func() *index.SignedState
-	// SendQuery replaces the deltas for which the tracker sends results. It returns false without a tracker.
-	SendQuery func(ids []index.DeltaID, serial uint64) bool
+	// SendQuery replaces the deltas for which the tracker sends results. It reports whether there is a tracker,
+	// and whether that knows late deltas.
+	SendQuery func(ids []index.DeltaID, serial uint64) (isConnected, isSupported bool)
 }
 
 // pendingDelta is the state of one pending entry.
@@ -58,6 +59,8 @@ type Resolver struct {
 	isQueryDue                 bool
 	// hasOmittedDeltas is set if the last query had no room for every delta. Each result makes room.
 	hasOmittedDeltas bool
+	// isUnsupported is set while the tracker is one that never sends a result.
+	isUnsupported bool
 }
 
 // New returns a resolver without results.
@@ -72,7 +75,7 @@ func (r *Resolver) Resolve(pending index.Entry) (segments [index.MaxDeltaSegment
 	defer r.mutex.Unlock()
 	delta := r.deltas[index.DeriveDeltaID(pending.Path)]
 	if delta == nil || delta.result == nil {
-		return segments, false
+		return segments, r.isUnsupported
 	}
 	for segment, blob := range delta.result.Segments {
 		if blob.Size > 0 {
@@ -129,7 +132,7 @@ func (r *Resolver) WaitForAny(ctx context.Context, pending []index.Entry) {
 				return true
 			}
 		}
-		return false
+		return r.isUnsupported
 	})
 }
 
@@ -194,7 +197,11 @@ func (r *Resolver) sendQuery() {
 			delta.serial = r.sentSerial
 		}
 	}
-	if len(ids) > 0 && !r.config.SendQuery(ids[:min(len(ids), trackerwire.MaxLateDeltaCount)], r.sentSerial) {
+	if len(ids) == 0 {
+		return
+	}
+	isConnected, isSupported := r.config.SendQuery(ids[:min(len(ids), trackerwire.MaxLateDeltaCount)], r.sentSerial)
+	if r.isUnsupported = isConnected && !isSupported; !isSupported {
 		r.answeredSerial = r.sentSerial
 	}
 }
@@ -203,6 +210,7 @@ func (r *Resolver) sendQuery() {
 func (r *Resolver) HandleConnect() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.isUnsupported = false
 	for _, delta := range r.deltas {
 		if delta.serial = 0; delta.result == nil && delta.waiterCount > 0 {
 			r.scheduleQuery()

@@ -23,6 +23,7 @@ type fixture struct {
 	key                       ed25519.PrivateKey
 	documents                 map[index.DeltaID][]byte
 	isConnected, ignoresQuery bool
+	isUnsupported             bool
 	queryCount                int
 }
 
@@ -37,7 +38,7 @@ func newFixture(t *testing.T) *fixture {
 		ReadState: func() *index.SignedState {
 			return &index.SignedState{Certificate: &index.SignedCertificate{KeyCertificate: certificate}}
 		},
-		SendQuery: func(ids []index.DeltaID, serial uint64) bool {
+		SendQuery: func(ids []index.DeltaID, serial uint64) (isConnected, isSupported bool) {
 			if f.queryCount++; len(ids) > trackerwire.MaxLateDeltaCount {
 				t.Errorf("IDs in a query: expected at most %d, actual %d", trackerwire.MaxLateDeltaCount, len(ids))
 			}
@@ -50,7 +51,7 @@ func newFixture(t *testing.T) *fixture {
 			if f.isConnected && !f.ignoresQuery {
 				time.AfterFunc(roundTripTime, func() { f.HandleResults(documents, serial) })
 			}
-			return f.isConnected
+			return f.isConnected, f.isConnected && !f.isUnsupported
 		},
 	})
 	return f
@@ -123,4 +124,24 @@ func TestWaitContinuesAtTheNextTracker(t *testing.T) {
 			t.Errorf("expected a result after 2 queries, actual %t after %d", isKnown, f.queryCount)
 		}
 	})
+}
+
+func TestOnlyATrackerThatNeverAnswersEndsTheWait(t *testing.T) {
+	for isConnected, expectedDuration := range map[bool]time.Duration{true: queryDelay, false: time.Minute} {
+		testcheck.RunInBubble(t, func(t *testing.T) {
+			f, entry, startTime := newFixture(t), index.Entry{Path: "delta"}, time.Now()
+			f.isConnected, f.isUnsupported, f.ignoresQuery = isConnected, true, true
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			f.WaitForAny(ctx, []index.Entry{entry})
+			if _, isKnown := f.Resolve(entry); isKnown != isConnected || time.Since(startTime) != expectedDuration {
+				t.Errorf("connected %t: expected a wait of %v, actual %v with isKnown %t",
+					isConnected, expectedDuration, time.Since(startTime), isKnown)
+			}
+			f.HandleConnect()
+			if _, isKnown := f.Resolve(entry); isKnown {
+				t.Error("at the next tracker: expected a pending delta, actual an absent one")
+			}
+		})
+	}
 }

@@ -7,8 +7,9 @@ import (
 )
 
 // QueryLateDeltas replaces the pending deltas whose results [Config.OnLateDeltas] receives from the current
-// connection. ids has at most trackerwire.MaxLateDeltaCount elements. It returns false if no answer will come.
-func (c *Client) QueryLateDeltas(ids []index.DeltaID, serial uint64) bool {
+// connection. ids has at most trackerwire.MaxLateDeltaCount elements. An answer comes only if the tracker
+// isConnected and isSupported.
+func (c *Client) QueryLateDeltas(ids []index.DeltaID, serial uint64) (isConnected, isSupported bool) {
 	query := &trackerpb.LateDeltaQuery{Serial: serial}
 	for _, id := range ids {
 		query.Ids = append(query.Ids, uint64(id))
@@ -16,5 +17,6 @@ func (c *Client) QueryLateDeltas(ids []index.DeltaID, serial uint64) bool {
 	c.sendMessage(&trackerpb.ClientMessage{LateDeltaQuery: query}, 0)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.status.Connected && c.current != nil && c.current.protocolVersion != wire.VersionUnspecified
+	isConnected = c.status.Connected && c.current != nil
+	return isConnected, isConnected && c.current.protocolVersion != wire.VersionUnspecified
 }
