@@ -52,6 +52,14 @@ The model was then compared, unchanged, with the scheduler of commit 408ca113, w
 | Day, 8102 | 60.8; 56.0 | 18.9; 18.5 |
 | Day, 8103 | 60.7; 61.5 | 13.1; 13.8 |
 
+Three scenarios that were not used for the fit, at commit 489ab840, on seeds 8111 and 8112. The host was saturated during the real runs, so their times are only indications.
+
+| Scenario, peers | Offload, simulated; real | p99, s |
+|---|---|---|
+| `production-storm`, 24 | 58.1; 64.6 and 68.4; 74.7 | 53.8; 62.6 and 36.7; 46.3 |
+| `security-fix`, 20 | 92.4; 92.8 and 93.9; 94.1 | 47.9; 47.7 and 47.7; 40.6 |
+| `ephemeral-installs`, 50 | 45.5; 44.3 | 10.7; 13.0 |
+
 ## Wrong guesses
 
 - The order in which apt reads its files. The gateway prioritizes a piece only after 15 s.
