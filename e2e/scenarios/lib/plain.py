@@ -24,7 +24,7 @@ CACHE_PATH = "var/cache/apt/archives"
 RECORDING_HOOK = 'DPkg::Pre-Install-Pkgs:: "xargs -r sha256sum >>/delivered; [ ! -e /stop ]";\n'
 
 
-def build_application(directory: Path, name: str, version: str, extra_files: Mapping[str, bytes] = {}) -> Package:
+def build_application(directory: Path, name: str, version: str, extra_files: Mapping[str, bytes] = {}, compression: str = "xz") -> Package:
     """Builds a package with scripts, a configuration file and links. Little of it differs between versions."""
     file_path = directory / "packages" / f"{name}_{version}_all.deb"
     file_path.parent.mkdir(exist_ok=True)
@@ -45,7 +45,7 @@ def build_application(directory: Path, name: str, version: str, extra_files: Map
         (tree / f"usr/lib/{name}/version").chmod(0o4755)
         os.symlink("library", tree / f"usr/lib/{name}/symlink")
         os.link(tree / f"usr/lib/{name}/version", tree / f"usr/lib/{name}/hardlink")
-        run_command("dpkg-deb", "--root-owner-group", "-Zxz", "-z1", "--build", tree, file_path)
+        run_command("dpkg-deb", "--root-owner-group", f"-Z{compression}", "-z1", "--build", tree, file_path)
     return Package(file_path, name, version)
 
 

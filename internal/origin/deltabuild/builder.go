@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -59,6 +60,9 @@ type Config struct {
 type Builder struct {
 	config  Config
 	threads *semaphore.Weighted
+	// ListsPlainForms tells whether the archive signs plain forms. Otherwise no machine can use a delta that yields
+	// only that form.
+	ListsPlainForms atomic.Bool
 
 	// mutex guards the fields below. changed is closed and replaced when one of them changes.
 	mutex    sync.Mutex
@@ -124,6 +128,20 @@ func (b *Builder) waitUntil(ctx context.Context, isDone func() bool) bool {
 	return false
 }
 
+// CheckTarget returns the reason if the headers of a package of size bytes show that it can have no useful delta.
+func (b *Builder) CheckTarget(target io.ReaderAt, size int64) error {
+	deb := io.NewSectionReader(target, 0, size)
+	err := delta.CheckPackage(deb, delta.FormPublished)
+	switch {
+	case err == nil || delta.CheckPackage(deb, delta.FormPlain) != nil:
+		return err
+	case b.ListsPlainForms.Load():
+		return nil
+	default:
+		return fmt.Errorf("%w; it gets a delta for its plain form once the archive uses list-plain-hashes", err)
+	}
+}
+
 // ListUnbuilt returns the pairs that have no result, an attempt left, and a target that the codec may support.
 func (b *Builder) ListUnbuilt(pairs []Pair) []Pair {
 	return slices.DeleteFunc(slices.Clone(pairs), func(pair Pair) bool {
@@ -140,7 +158,7 @@ func (b *Builder) ListUnbuilt(pairs []Pair) []Pair {
 			return true
 		}
 		defer target.Close()
-		if delta.CheckPackage(io.NewSectionReader(target, 0, pair.Target.Size), delta.FormPublished) != nil {
+		if b.CheckTarget(target, pair.Target.Size) != nil {
 			b.failures[pair.ID()] = buildFailure{count: maxAttemptCount}
 			return true
 		}

@@ -3,11 +3,9 @@ package deltabuild
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"math"
 	"os"
 
-	"pkgswarm/internal/delta"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 )
@@ -34,8 +32,7 @@ func (b *Builder) ExplainResult(pair Pair) string {
 	}
 	if target, err := os.Open(b.config.FormatPath(pair.Target.SHA256)); err == nil {
 		defer target.Close()
-		err := delta.CheckPackage(io.NewSectionReader(target, 0, pair.Target.Size), delta.FormPublished)
-		if err != nil {
+		if err := b.CheckTarget(target, pair.Target.Size); err != nil {
 			return err.Error()
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/delta"
 	"pkgswarm/internal/format/deltapath"
@@ -95,9 +96,14 @@ func (p *Planner) readInventory(
 	for _, removedPath := range changes.RemovedPaths {
 		isDisplaced[removedPath] = true
 	}
+	listsPlainForms := false
+	addFile := func(file deltabuild.Package) {
+		inventory.AddPackage(file)
+		listsPlainForms = listsPlainForms || file.IsLive && strings.HasSuffix(file.Path, "/"+aptconfig.PlainListName)
+	}
 	for _, entry := range changes.Entries {
 		isDisplaced[entry.Path] = true
-		inventory.AddPackage(deltabuild.Package{Entry: entry, IsLive: true})
+		addFile(deltabuild.Package{Entry: entry, IsLive: true})
 	}
 	for record, err := range p.Catalog.Records("") {
 		switch {
@@ -105,7 +111,7 @@ func (p *Planner) readInventory(
 			return nil, nil, err
 		case !deltapath.IsDelta(record.Path):
 			if p.ThreadCount > 0 && !roster.IsWithdrawn(record.SHA256) {
-				inventory.AddPackage(deltabuild.Package{
+				addFile(deltabuild.Package{
 					Entry: record.Entry, IsLive: !record.Retired && !isDisplaced[record.Path],
 					RetiredGeneration: record.RetiredGeneration,
 				})
@@ -119,6 +125,7 @@ func (p *Planner) readInventory(
 			unusablePaths = append(unusablePaths, record.Path)
 		}
 	}
+	p.Builder.ListsPlainForms.Store(listsPlainForms)
 	// A delta is built again as a whole.
 	isUnusable := map[string]bool{}
 	for _, unusablePath := range unusablePaths {

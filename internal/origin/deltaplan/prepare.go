@@ -91,7 +91,7 @@ func (p *Planner) prepareDelta(
 	}
 	defer file.Close()
 	pairs := inventory.ListPairs(index.Entry{Path: packagePath})
-	if len(pairs) == 0 {
+	if len(pairs) == 0 || p.Builder.CheckTarget(file, info.Size()) != nil {
 		return 0, target, nil
 	}
 	target, _, err = index.HashBlob(archiveaccess.NewReader(ctx, file), info.Size())
