@@ -20,6 +20,14 @@ const (
 // Row holds the contribution of one context to the logit of each symbol, in units of 1/512 bit.
 type Row [SymbolCount]int16
 
+// indicators holds the target frequencies for each symbol.
+var indicators = func() (rows [SymbolCount]Row) { //nolint:unused // The assembly uses it.
+	for symbol := range rows {
+		rows[symbol][symbol] = frequencyScale
+	}
+	return rows
+}()
+
 // CodeSymbol codes the lowest four bits of symbol. It computes their table of frequencies by online multinomial
 // logistic regression: the logits are the sum of one row for each of four contexts. learningRate is the step of each
 // logit for an error of 1, in units of 1/32768 bit, and is below 16384.
@@ -29,12 +37,22 @@ func (c *RangeCoder) CodeSymbol(learningRate, symbol int, r0, r1, r2, r3 *Row) i
 
 // codeSymbolPortably is the specification of codeSymbol.
 func codeSymbolPortably(c *RangeCoder, learningRate, symbol int, r0, r1, r2, r3 *Row) int {
+	dither, query := c.startSymbol(symbol)
+	return c.narrowRange(predictAndLearn(r0, r1, r2, r3, learningRate, dither, query))
+}
+
+// startSymbol returns the arguments of predictAndLearn.
+func (c *RangeCoder) startSymbol(symbol int) (dither, query int) {
 	unit, query := c.width>>frequencyBits, ^(symbol & (SymbolCount - 1))
 	if c.isDecoder {
 		query = int(min(c.value/unit, 1<<frequencyBits-1))
 	}
-	dither := int(unit * ditherMultiplier >> (64 - ditherBits))
-	symbol, end, frequency := predictAndLearn(r0, r1, r2, r3, learningRate, dither, query)
+	return int(unit * ditherMultiplier >> (64 - ditherBits)), query
+}
+
+// narrowRange applies the results of predictAndLearn, and returns symbol.
+func (c *RangeCoder) narrowRange(symbol int, end, frequency uint64) int {
+	unit := c.width >> frequencyBits
 	if start := (end - frequency) * unit; c.isDecoder {
 		c.value -= start
 	} else {

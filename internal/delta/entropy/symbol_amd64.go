@@ -4,14 +4,6 @@ import "golang.org/x/sys/cpu"
 
 var hasAVX2 = cpu.X86.HasAVX2 //nolint:unused // The assembly uses it.
 
-// indicators holds the target frequencies for each symbol.
-var indicators = func() (rows [SymbolCount]Row) { //nolint:unused // The assembly uses it.
-	for symbol := range rows {
-		rows[symbol][symbol] = frequencyScale
-	}
-	return rows
-}()
-
 // codeSymbol equals codeSymbolPortably, to which it jumps without AVX2.
 //
 //go:noescape

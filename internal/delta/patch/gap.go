@@ -131,9 +131,7 @@ func (c *Coder) codeGap(position, end int) error {
 				return fmt.Errorf("%w: match of length %d and distance %d at %d",
 					ErrInvalid, length, distance, position)
 			}
-			for source, target := position-int(distance), position; target < position+length; {
-				target += copy(c.output[target:position+length], c.output[source:target])
-			}
+			xz.CopyMatch(c.output[:end], position, int(distance), length)
 		}
 		model.symbols, model.kinds = model.symbols<<4|symbol, kinds<<2|int(kindsBySymbol[symbol&15])
 		c.appendRun(length, distance)

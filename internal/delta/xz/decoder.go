@@ -72,10 +72,7 @@ func (d *Decoder) decodeChunk(plain []byte, position int, payload []byte, tokens
 			if token.Distance-1 >= uint32(position) || end > len(plain) {
 				return fmt.Errorf("%w: token %+v at position %d", ErrInvalid, token, position)
 			}
-			// A match that overlaps itself doubles the copied prefix in each iteration.
-			for source, target := position-int(token.Distance), position; target < end; {
-				target += copy(plain[target:end], plain[source:target])
-			}
+			CopyMatch(plain, position, int(token.Distance), int(token.Length))
 		}
 		d.history.Update(token.Kind, token.Distance)
 		position += int(token.Length)

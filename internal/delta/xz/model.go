@@ -174,3 +174,17 @@ func CountCommonPrefix(a, b []byte) int {
 	}
 	return count
 }
+
+// CopyMatch copies length bytes from distance before position to position. It may also overwrite later bytes of plain.
+func CopyMatch(plain []byte, position, distance, length int) {
+	const shortLength = 16
+	if length <= min(shortLength, distance) && position+shortLength <= len(plain) {
+		short := [shortLength]byte(plain[position-distance:])
+		*(*[shortLength]byte)(plain[position:]) = short
+		return
+	}
+	// A match that overlaps itself doubles the copied prefix in each iteration.
+	for source, end := position-distance, position+length; position < end; {
+		position += copy(plain[position:end], plain[source:position])
+	}
+}
