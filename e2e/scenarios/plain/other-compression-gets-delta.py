@@ -2,7 +2,7 @@
 """Packages that are compressed with zstd or gzip get deltas for their plain form, which only an installation uses.
 
 Trigger: version 2 of two packages has those compressions. It is published without Plain-Hashes, and then with it.
-Expected: the first publish has no delta and says why. After the second, `apt-get download` fetches no delta and an upgrade
+Expected: the first publish has no delta and says why. After the second, `apt-get download` tries no rebuild and an upgrade
 rebuilds both. In the control the packages have xz, and both publishes have deltas.
 """
 from lib import IS_CONTROL
@@ -20,13 +20,13 @@ def check_promise():
         site.publish_packages(site.new_packages)
         machine, peer = site.create_swarm_machine("bookworm")
         machine.require_success("cd /tmp && apt-get download alpha beta")
-        has_delta = any(path.startswith(".pkgswarm/deltas/") and entry["complete"] for path, entry in peer.list_files().items())
+        download_status = peer.get_status()
         machine, peer = site.create_swarm_machine("bookworm")
         result = machine.run_script("apt-get -y upgrade")
         expected = 0 if IS_CONTROL else 2, IS_CONTROL, ["plain", "plain"], 0, 0
-        actual = (output.count("list-plain-hashes"), has_delta, site.describe_forms(machine),
-                  peer.get_status()["rebuild_failure_total"], result.returncode)
-        return actual == expected, f"reasons, a delta for the download, forms, failures and exit code: expected {expected}, actual {actual}"
+        actual = (output.count("list-plain-hashes"), download_status["bytes_rebuilt"] > 0, site.describe_forms(machine),
+                  download_status["rebuild_failure_total"] + peer.get_status()["rebuild_failure_total"], result.returncode)
+        return actual == expected, f"reasons, a rebuild for the download, forms, failures and exit code: expected {expected}, actual {actual}"
 
 
 run_check(check_promise)
