@@ -1,16 +1,16 @@
 package aptmethod
 
 import (
-	"crypto/sha256"
 	"encoding/base64"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -20,9 +20,6 @@ import (
 	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/plainlist"
 )
-
-// maxCopyBufferSize fits the processor's cache.
-const maxCopyBufferSize = 256 << 10
 
 // readResponse returns the event for the peer's response to d. An error ends the connection.
 func (m *method) readResponse(d *download, response *http.Response) (event, error) {
@@ -67,6 +64,7 @@ func (m *method) readResponse(d *download, response *http.Response) (event, erro
 func (m *method) saveFile(d *download, response *http.Response) (event, error) {
 	requestedPath := d.outputPath()
 	outputPath, expectedHash := requestedPath, d.SHA256
+	hashes := newHashSet(d.acquire)
 	isUncompressed := response.Header.Get(aptprotocol.UncompressedHeader) != ""
 	if isUncompressed {
 		if !d.isCompressedIndex() {
@@ -74,7 +72,7 @@ func (m *method) saveFile(d *download, response *http.Response) (event, error) {
 				d.Path, aptprotocol.UncompressedHeader)
 		}
 		// apt copies the file to the list's own name. It sets the owner and the mode only of such a copy.
-		outputPath, expectedHash = requestedPath+".uncompressed", ""
+		outputPath, expectedHash, hashes = requestedPath+".uncompressed", "", nil
 		os.Remove(outputPath) // apt leaves the file after a failed copy.
 		if !m.reserveIndexSpace(d, response.ContentLength) {
 			return eventDeferred, nil // The compressed index of a mirror or a server needs less space.
@@ -86,7 +84,7 @@ func (m *method) saveFile(d *download, response *http.Response) (event, error) {
 	} else {
 		m.reportStart(d, response.ContentLength)
 	}
-	hash, err := saveBody(response, outputPath, expectedHash, d.maxSize(isUncompressed))
+	err := saveBody(response, outputPath, hashes, expectedHash, d.maxSize(isUncompressed))
 	isAborted := errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, new(*net.OpError))
 	if isAborted {
 		m.outage.recordInterruption()
@@ -99,11 +97,12 @@ func (m *method) saveFile(d *download, response *http.Response) (event, error) {
 		return eventFailed, err
 	}
 
-	// Without hashes in the message, apt computes all that it expects from the file.
 	done := child.NewMessage(child.StatusDone, d.uri()).WithHeader("Filename", outputPath).WithHeader("Size", size)
+	if !isUncompressed {
+		// apt also recognizes an unchanged release file by its hash, and verifies the signature.
+		done = hashes.appendHeaders(done).WithHeader("Checksum-FileSize-Hash", size)
+	}
 	if d.release != nil {
-		// apt recognizes an unchanged release file by its hash, and verifies the signature.
-		done = done.WithHeader("SHA256-Hash", hash).WithHeader("Checksum-FileSize-Hash", size)
 		signature := response.Header.Get(aptprotocol.DetachedSignatureHeader)
 		d.release.signature, _ = base64.StdEncoding.DecodeString(signature)
 	}
@@ -130,8 +129,7 @@ func (m *method) savePlainFile(d *download, response *http.Response) (event, err
 	}
 	m.reportStart(d, d.packageSize())
 	err := plain.SaveFile(d.outputPath(), d.SHA256, func(temporaryPath string) error {
-		_, err := saveBody(response, temporaryPath, expected.SHA256.String(), expected.Size)
-		return err
+		return saveBody(response, temporaryPath, newHashSet(""), expected.SHA256.String(), expected.Size)
 	})
 	if err != nil {
 		d.Plain = plainlist.Form{}
@@ -145,7 +143,7 @@ func (m *method) savePlainFile(d *download, response *http.Response) (event, err
 
 // appendExpectedHashes makes done report the hashes that apt expects, so that apt does not hash the file.
 func (d *download) appendExpectedHashes(done child.Message) child.Message {
-	for _, algorithm := range []string{"MD5Sum", "SHA1", "SHA256", "SHA512"} {
+	for _, algorithm := range slices.Sorted(maps.Keys(hashConstructors)) {
 		for _, value := range d.acquire.ListValues("Expected-" + algorithm) {
 			done = done.WithHeader(algorithm+"-Hash", value)
 		}
@@ -174,26 +172,22 @@ func (d *download) maxSize(isUncompressed bool) int64 {
 	return maxUncompressedIndexSize
 }
 
-// saveBody writes the body of response to outputPath and returns its hash, which must be expectedHash if that is set.
-func saveBody(response *http.Response, outputPath, expectedHash string, maxSize int64) (string, error) {
+// saveBody writes the body of response to outputPath and to hashes. Its SHA-256 must be expectedHash if that is set.
+func saveBody(response *http.Response, outputPath string, hashes hashSet, expectedHash string, maxSize int64) error {
 	if response.ContentLength < 0 || response.ContentLength > maxSize {
-		return "", fmt.Errorf("size of %s: expected at most %d, actual %d", outputPath, maxSize, response.ContentLength)
+		return fmt.Errorf("size of %s: expected at most %d, actual %d", outputPath, maxSize, response.ContentLength)
 	}
 	file, err := os.OpenFile(outputPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|syscall.O_NOFOLLOW, 0o666)
 	if err != nil {
-		return "", err
+		return err
 	}
-	hasher := sha256.New()
-	buffer := make([]byte, min(response.ContentLength+1, maxCopyBufferSize))
-	_, err = io.CopyBuffer(io.MultiWriter(file, hasher), response.Body, buffer)
-	if err := errors.Join(err, file.Close()); err != nil {
-		return "", err
+	if err := errors.Join(hashes.copyAndHash(file, response.Body, response.ContentLength), file.Close()); err != nil {
+		return err
 	}
-	hash := hex.EncodeToString(hasher.Sum(nil))
-	if expectedHash != "" && hash != expectedHash {
-		return "", fmt.Errorf("SHA-256 of %s: expected %s, actual %s", outputPath, expectedHash, hash)
+	if expectedHash != "" && hashes.formatHash(sha256Name) != expectedHash {
+		return fmt.Errorf("SHA-256 of %s: expected %s, actual %s", outputPath, expectedHash, hashes.formatHash(sha256Name))
 	}
-	return hash, applyModTime(response, outputPath)
+	return applyModTime(response, outputPath)
 }
 
 // applyModTime dates outputPath. apt sends that time to its mirror in If-Modified-Since or If-Range.

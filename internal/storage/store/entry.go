@@ -29,6 +29,7 @@ type entry struct {
 	isUsed         bool // the last release sets the access time
 
 	writeback writebackState
+	prefix    syncedPrefix
 	// syncMutex is held from a sync of the data file until its failure has deleted that file.
 	syncMutex sync.Mutex
 
@@ -54,12 +55,13 @@ type entry struct {
 	pieces         bitset.BitSet  // unused while complete
 	buffered       map[int][]byte // the stored pieces that are not in the data file yet
 	pieceHashes    []byte
-	hasUnsavedList bool    // the next write stores pieceHashes too
-	writtenEnd     int64   // end offset of the last piece in the data file
-	unwrittenBytes int64   // share of Store.unwrittenBytes
-	needsScan      bool    // a resumed file awaits its piece hash list
-	isVerified     bool    // the whole data file matched blob.SHA256 when it was written
-	checksum       *uint32 // the CRC-32C of the bytes of that write, or nil
+	pieceChecksums []uint64 // of the pieces that have matched their SHA-256 hash; zero for the others
+	hasUnsavedList bool     // the next write stores pieceHashes too
+	writtenEnd     int64    // end offset of the last piece in the data file
+	unwrittenBytes int64    // share of Store.unwrittenBytes
+	needsScan      bool     // a resumed file awaits its piece hash list
+	isVerified     bool     // the whole data file matched blob.SHA256 when it was written
+	checksum       *uint32  // the CRC-32C of the bytes of that write, or nil
 	isWithdrawn    bool
 	changed        chan struct{} // closed at the next change; nil without waiters
 	awaitedPieces  []int         // the only pieces whose arrival closes changed
@@ -256,6 +258,7 @@ func (e *entry) discardData(epoch int, cause error) error {
 		e.store.markUndeleted(e.blob.SHA256)
 	}
 	e.epoch++
+	e.prefix.size.Store(0)
 	e.isRenamed = false
 	e.changeState(func() {
 		e.isComplete.Store(false)

@@ -65,6 +65,7 @@ func (f *File) storePiece(pieceIndex int, data []byte, write func(path string) e
 		if inputErr = e.verifyPiece(pieceIndex, data, pieceHashes); inputErr != nil {
 			return nil
 		}
+		e.recordChecksum(pieceIndex, computeChecksum(data))
 		return write(path)
 	})
 	return e.wrapError(cmp.Or(err, inputErr))
@@ -100,7 +101,8 @@ func (f *File) ReadPieces(firstIndex, maxCount int, buffer []byte) ([]byte, erro
 		buffer = slices.Grow(buffer[:0], length)[:length]
 		err = e.store.disk.readAt(path, buffer, offset)
 		for start := 0; start < length && err == nil; start += pieceSize {
-			err = e.verifyPiece(firstIndex+start/pieceSize, buffer[start:min(start+pieceSize, length)], pieceHashes)
+			piece := buffer[start:min(start+pieceSize, length)]
+			err = e.verifyStoredPiece(firstIndex+start/pieceSize, piece, pieceHashes)
 		}
 		return err
 	})

@@ -110,6 +110,7 @@ func (e *entry) installStagedFile(staged *stagedFile) error {
 		e.writePieceHashesFile(path, staged.pieceHashes)
 	}
 	e.epoch++
+	e.prefix.size.Store(0)
 	e.changeState(func() {
 		e.isVerified, e.checksum, e.needsScan = true, staged.checksum, false
 		e.dropBufferedPieces()

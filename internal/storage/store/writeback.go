@@ -1,12 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
-	"os"
 	"sync"
 	"sync/atomic"
 
@@ -26,12 +24,13 @@ type writebackState struct {
 	isScheduled  atomic.Bool
 }
 
-// scheduleWriteback starts a writeback after every writebackInterval written bytes.
+// scheduleWriteback starts a writeback after every writebackInterval written bytes. The caller holds a reference.
 func (e *entry) scheduleWriteback() {
 	if e.writeback.pendingBytes.Load() < writebackInterval || e.writeback.isScheduled.Swap(true) {
 		return
 	}
 	e.writeback.pendingBytes.Store(0)
+	e.schedulePrefixSync()
 	e.store.startTask(func() {
 		defer e.writeback.isScheduled.Store(false)
 		e.store.disk.startWriteback(e.store.disk.formatPartialPath(e.blob.SHA256), 0, e.blob.Size)
@@ -54,30 +53,11 @@ func (e *entry) flushContent(path string) error {
 
 // syncAndVerify makes the partial file of r durable, and deletes it after any error: the kernel has
 // marked its pages clean, so a second sync would falsely succeed.
-//
-// The hash must follow the sync. Linux keeps a writeback error in the cached inode, and loses it if it
-// evicts that inode. It evicts the pages too, so the hash then reads what the disk has.
 func (r *commitRequest) syncAndVerify() {
-	e, disk := r.entry, r.entry.store.disk
-	e.syncMutex.Lock()
-	defer e.syncMutex.Unlock()
-	path := disk.formatPartialPath(e.blob.SHA256)
-	syncFile := func() error { return disk.useFile(path, os.O_WRONLY, (*os.File).Sync) }
-	err := disk.runMutation(operationSyncFile, path, syncFile)
-	e.pathMutex.RLock()
-	switch {
-	case e.epoch != r.epoch:
-		err = errReplaced
-	case e.isRenamed:
-		err = nil // Another request has synced and verified the file.
-	case err == nil || errors.Is(err, os.ErrNotExist):
-		if err = e.checkSyncedFile(path); isDataLoss(err) {
-			err = e.reportCorruption(err)
-		}
-	}
-	e.pathMutex.RUnlock()
+	r.entry.syncMutex.Lock()
+	defer r.entry.syncMutex.Unlock()
 	r.isSynced = true
-	r.discardOnError(err)
+	r.discardOnError(r.entry.extendPrefix(r.epoch, wholeFileOffset))
 }
 
 // checkSyncedFile returns an error wrapping [index.ErrHashMismatch] unless the file at path has the entry's content.
@@ -87,10 +67,11 @@ func (e *entry) checkSyncedFile(path string) error {
 	expected := e.checksum
 	e.mutex.Unlock()
 	if expected == nil {
-		return e.store.disk.checkFileHash(path, e.blob.SHA256)
+		err := e.hashPrefix(path, wholeFileOffset)
+		return cmp.Or(err, compareHashes(path, e.blob.SHA256, index.Hash(e.prefix.hasher.Sum(nil))))
 	}
 	checksummer := crc32.New(checksumTable)
-	size, err := e.store.disk.readFileInto(checksummer, path)
+	size, err := e.store.disk.hashRange(checksummer, path, 0, wholeFileOffset)
 	if actual := checksummer.Sum32(); err == nil && (actual != *expected || size != e.blob.Size) {
 		return fmt.Errorf("%s: %w: expected %d bytes with checksum %08x, actual %d with %08x",
 			path, index.ErrHashMismatch, e.blob.Size, *expected, size, actual)
@@ -101,18 +82,8 @@ func (e *entry) checkSyncedFile(path string) error {
 // checkFileHash returns an error wrapping [index.ErrHashMismatch] unless the file at path has expectedHash.
 func (d *disk) checkFileHash(path string, expectedHash index.Hash) error {
 	hasher := sha256.New()
-	if _, err := d.readFileInto(hasher, path); err != nil {
+	if _, err := d.hashRange(hasher, path, 0, wholeFileOffset); err != nil {
 		return err
 	}
 	return compareHashes(path, expectedHash, index.Hash(hasher.Sum(nil)))
-}
-
-func (d *disk) readFileInto(output io.Writer, path string) (size int64, _ error) {
-	buffer := bufferPool.Get().(*[index.MaxPieceSize]byte)
-	defer bufferPool.Put(buffer)
-	err := d.useFile(path, os.O_RDONLY, func(file *os.File) (err error) {
-		size, err = io.CopyBuffer(output, io.LimitReader(file, index.MaxBlobSize+1), buffer[:])
-		return err
-	})
-	return size, err
 }

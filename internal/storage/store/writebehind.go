@@ -62,6 +62,9 @@ func (f *File) BufferPiece(pieceIndex int, data []byte) error {
 		return e.wrapError(fmt.Errorf("%w: a background write failed", ErrCorrupt))
 	}
 	defer e.store.scheduleFlush()
+	if e.store.writeBehind.byteCount.Load() >= maxBufferedBytes {
+		return e.wrapError(ErrBufferFull) // WritePiece will hash data.
+	}
 	return f.storePiece(pieceIndex, data, func(string) error {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()

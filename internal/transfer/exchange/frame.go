@@ -55,10 +55,13 @@ func appendMessageFrame(buffer []byte, message *sessionpb.Message) ([]byte, erro
 }
 
 func appendPieceFrame(buffer []byte, piece pieceID, data []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, 2*uint64(len(data))+1)
+	return append(appendPieceHeader(buffer, piece, len(data)), data...)
+}
+
+func appendPieceHeader(buffer []byte, piece pieceID, length int) []byte {
+	buffer = binary.AppendUvarint(buffer, 2*uint64(length)+1)
 	buffer = binary.AppendUvarint(buffer, uint64(piece.key))
-	buffer = binary.AppendUvarint(buffer, uint64(piece.index+1))
-	return append(buffer, data...)
+	return binary.AppendUvarint(buffer, uint64(piece.index+1))
 }
 
 // inboundFrame is a received frame. Its body is valid until the next call of its [frameReader].

@@ -130,9 +130,10 @@ func (e *Exchange) appendStoredPiece(s *session, buffer []byte, piece pieceID) [
 		}
 		return appendPieceFrame(buffer, piece, pieceHashes)
 	}
-	pooled := acquireBuffer(file.Blob().PieceSize())
-	defer releaseBuffer(pooled)
-	data, err := file.ReadPiece(piece.index, *pooled)
+	// The piece is read into its position in the frame.
+	_, length := file.Blob().PieceRange(piece.index)
+	frames := slices.Grow(appendPieceHeader(buffer, piece, length), max(length, 0))
+	data, err := file.ReadPiece(piece.index, frames[len(frames):])
 	if err != nil {
 		e.config.Logger.Warn("cannot upload a piece", "key", piece.key, "piece_index", piece.index, "error", err)
 		e.postEvent(func() {
@@ -148,7 +149,7 @@ func (e *Exchange) appendStoredPiece(s *session, buffer []byte, piece pieceID) [
 		s.readFailureCount.Add(-1)
 	}
 	e.bytesUploaded.Add(int64(len(data)))
-	return appendPieceFrame(buffer, piece, data)
+	return frames[:len(frames)+len(data)]
 }
 
 // fileCache keeps recently uploaded files acquired, so that the store loads a
