@@ -27,7 +27,8 @@ func TestReportedHashesAreThoseOfTheCopiedBytes(t *testing.T) {
 		}
 		done := hashes.appendHeaders(child.NewMessage(child.StatusDone, "uri"))
 		for header, expected := range map[string]string{
-			"MD5Sum-Hash": fmt.Sprintf("%x", md5.Sum(content)), "SHA256-Hash": fmt.Sprintf("%x", sha256.Sum256(content)),
+			"MD5Sum-Hash": fmt.Sprintf("%x", md5.Sum(content)),
+			"SHA256-Hash": fmt.Sprintf("%x", sha256.Sum256(content)),
 			"SHA512-Hash": "",
 		} {
 			if actual := done.LookupValue(header); actual != expected {

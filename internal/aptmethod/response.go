@@ -185,7 +185,8 @@ func saveBody(response *http.Response, outputPath string, hashes hashSet, expect
 		return err
 	}
 	if expectedHash != "" && hashes.formatHash(sha256Name) != expectedHash {
-		return fmt.Errorf("SHA-256 of %s: expected %s, actual %s", outputPath, expectedHash, hashes.formatHash(sha256Name))
+		return fmt.Errorf("SHA-256 of %s: expected %s, actual %s",
+			outputPath, expectedHash, hashes.formatHash(sha256Name))
 	}
 	return applyModTime(response, outputPath)
 }
