@@ -1,6 +1,9 @@
 package scheduler
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A download that no client awaits takes from servers only first copies, and from peers only what no client needs.
 
@@ -10,6 +13,8 @@ const (
 	// backgroundFallbackDelay is the total time for which a background download may be overdue, because its sources
 	// serve clients, before it uses servers.
 	backgroundFallbackDelay = 45 * time.Second
+	// Without a tracker, that time is half to all of outageDelayPerPeer for each peer of the swarm, up to maxRetryWait.
+	outageDelayPerPeer = time.Millisecond
 )
 
 // isBackground excludes the indexes, which a client may need at any moment, and the downloads of a mirror.
@@ -61,6 +66,11 @@ type backgroundState struct {
 
 // defersFallback reports whether an overdue d keeps waiting for the peers that have or fetch its blob.
 func (s *Scheduler) defersFallback(d *download) bool {
-	return s.isBackground(d) && s.tracker.connected && d.request.countConnectableSources() > 0 &&
+	if !s.tracker.connected {
+		// No lease limits the fallbacks of a whole swarm. The first peer that falls back supplies its neighbors.
+		delay := min(time.Duration(s.tracker.swarmSize)*outageDelayPerPeer, maxRetryWait)
+		return s.isBackground(d) && d.background.overdueTime < scaleDuration(delay, (1+math.Sqrt(d.servers.jitter))/2)
+	}
+	return s.isBackground(d) && d.request.countConnectableSources() > 0 &&
 		!s.lacksSessionSource(d) && d.background.overdueTime < backgroundFallbackDelay
 }

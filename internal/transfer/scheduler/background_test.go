@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/wire/sessionpb"
 )
@@ -24,6 +26,30 @@ func TestBackgroundDownloadUsesServersOnlyAfterALongStall(t *testing.T) {
 	if earlyCount > 0 || len(r.requests) == 0 {
 		t.Errorf("expected the first server request after %v, actual %d before and %d until %v later",
 			backgroundFallbackDelay, earlyCount, len(r.requests), maxFallbackDelay)
+	}
+}
+
+func TestBackgroundFallbackWithoutATrackerFollowsTheSwarmSize(t *testing.T) {
+	for _, test := range []struct {
+		swarmSize          int
+		demand             Demand
+		minDelay, maxDelay time.Duration
+	}{
+		{100, Demand{}, 0, maxFallbackDelay},
+		{200_000, Demand{}, maxRetryWait / 2, maxRetryWait + maxFallbackDelay},
+		{200_000, Demand{Client: 1}, 0, maxFallbackDelay},
+	} {
+		r := newRecorder()
+		r.HandleReply(discovery.Reply{SwarmSize: test.swarmSize})
+		r.SetTrackerConnected(false)
+		r.StartDownload(Download{Blob: missingBlob, Stored: &bitset.BitSet{}, Demand: test.demand})
+		var delay time.Duration
+		for ; len(r.requests) == 0 && delay <= test.maxDelay; delay += time.Second {
+			r.advanceBy(time.Second)
+		}
+		if delay < test.minDelay || delay > test.maxDelay {
+			t.Errorf("%+v: delay of the first server request: actual %v", test, delay)
+		}
 	}
 }
 
