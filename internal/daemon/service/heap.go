@@ -17,6 +17,10 @@ const (
 
 	// trackerGCPercent keeps a tracker under 24 kB of resident memory for each peer.
 	trackerGCPercent = 50
+	// A collection scans every goroutine's stack, so the heap may grow by growthPerStackByte times their used size.
+	// That exceeds PeerHeapGrowth only with about a thousand requests in progress.
+	growthPerStackByte = 8
+
 	minGCPercent     = 25
 	defaultGCPercent = 100
 )
@@ -38,9 +42,9 @@ func LimitTrackerHeapGrowth() {
 
 // adjustGCPercent runs again after the next collection.
 func adjustGCPercent(maxGrowth uint64, previousPercent int) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	metrics.Read(samples)
-	percent := computeGCPercent(maxGrowth, samples[0].Value.Uint64())
+	percent := computeGCPercent(max(maxGrowth, growthPerStackByte*samples[1].Value.Uint64()), samples[0].Value.Uint64())
 	if percent != previousPercent {
 		debug.SetGCPercent(percent)
 	}

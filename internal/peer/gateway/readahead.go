@@ -84,8 +84,11 @@ type readAheadConn struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// requests holds the requests whose handler has not started.
-	requests   chan *queuedRequest
+	requests   queue[*queuedRequest]
 	queuedSize *semaphore.Weighted
+	// headers holds those that net/http has not read. headerQueued signals a new one, and is closed after the last.
+	headers      queue[[]byte]
+	headerQueued chan struct{}
 	// dequeued signals that a request has left requests.
 	dequeued chan struct{}
 	// handlerMutex is held while a handler runs.
@@ -109,37 +112,30 @@ func (g *gateway) startReadAhead(ctx context.Context, socket net.Conn) (net.Conn
 	}
 	serverEnd, forwarderEnd := net.Pipe()
 	connection := &readAheadConn{
-		Conn:       serverEnd,
-		socket:     socket,
-		gateway:    g,
-		requests:   make(chan *queuedRequest, maxQueuedRequestCount),
-		slot:       slot,
-		dequeued:   make(chan struct{}, 1),
-		queuedSize: semaphore.NewWeighted(maxQueuedRequestSize),
-		closed:     make(chan struct{}),
+		Conn:         serverEnd,
+		socket:       socket,
+		gateway:      g,
+		slot:         slot,
+		dequeued:     make(chan struct{}, 1),
+		queuedSize:   semaphore.NewWeighted(maxQueuedRequestSize),
+		headerQueued: make(chan struct{}, 1),
+		closed:       make(chan struct{}),
 	}
 	ctx = context.WithValue(ctx, localClientContextKey{}, isClientAllowed(socket.RemoteAddr(), nil))
 	connection.ctx, connection.cancel = context.WithCancel(demand.WithClient(ctx, demand.NewClient(), 0))
-	// A header leaves this queue before its request leaves connection.requests, so a send never blocks.
-	headers := make(chan *[]byte, maxQueuedRequestCount)
-	g.workers.Go(func() {
-		defer forwarderEnd.Close()
-		for header := range headers {
-			_, _ = forwarderEnd.Write(*header) // Fails only after Close, which also ends readRequests.
-		}
-	})
+	g.workers.Go(func() { connection.forwardHeaders(forwarderEnd) })
 	g.workers.Go(func() {
 		defer slot.Release()
-		if isHalfClosed := connection.readRequests(headers); isHalfClosed {
+		if isHalfClosed := connection.readRequests(); isHalfClosed {
 			connection.waitForResponses()
 		}
 		connection.cancel()
-		close(headers)
-		close(connection.requests)
+		close(connection.headerQueued)
 		<-connection.closed
 		connection.handlerMutex.Lock()
 		defer connection.handlerMutex.Unlock()
-		for request := range connection.requests {
+		for connection.requests.countItems() > 0 {
+			request, _ := connection.requests.popItem()
 			connection.releaseRequest(request)
 		}
 	})
@@ -147,12 +143,19 @@ func (g *gateway) startReadAhead(ctx context.Context, socket net.Conn) (net.Conn
 }
 
 // readRequests queues requests until the client's input ends. It reports whether the client may still be reading.
-func (c *readAheadConn) readRequests(headers chan<- *[]byte) (isHalfClosed bool) {
+func (c *readAheadConn) readRequests() (isHalfClosed bool) {
 	client := demand.FromContext(c.ctx).Client
 	isApt := false
 	reader := bufio.NewReader(c.socket)
 	parseBuffer := bufio.NewReader(nil)
 	for requestIndex := 0; ; requestIndex++ {
+		for c.requests.countItems() > maxQueuedRequestCount {
+			select {
+			case <-c.dequeued:
+			case <-c.ctx.Done():
+				return false
+			}
+		}
 		header, err := readHeader(reader)
 		if err != nil || c.queuedSize.Acquire(c.ctx, int64(len(header))) != nil {
 			// apt never half-closes, so its downloads end at once.
@@ -174,12 +177,18 @@ func (c *readAheadConn) readRequests(headers chan<- *[]byte) (isHalfClosed bool)
 				queued.opening = c.gateway.startOpening(ctx, request)
 			}
 		}
-		select {
-		case c.requests <- queued:
-			headers <- &header
-		case <-c.closed:
-			c.releaseRequest(queued)
-			return false
+		c.requests.pushItem(queued)
+		c.headers.pushItem(header)
+		notify.SendSignal(c.headerQueued)
+	}
+}
+
+// forwardHeaders writes the queued headers to net/http's pipe, and closes that after the last.
+func (c *readAheadConn) forwardHeaders(pipe io.WriteCloser) {
+	defer pipe.Close()
+	for range c.headerQueued {
+		for header, isFound := c.headers.popItem(); isFound; header, isFound = c.headers.popItem() {
+			_, _ = pipe.Write(header) // Fails only after Close, which also ends readRequests.
 		}
 	}
 }
@@ -193,7 +202,7 @@ func (c *readAheadConn) acquireReadAheadSlot() bool {
 			return true
 		default:
 		}
-		if len(c.requests) < minQueuedRequestCount {
+		if c.requests.countItems() < minQueuedRequestCount {
 			return false
 		}
 		select {
@@ -246,8 +255,8 @@ func readHeader(reader io.ByteReader) ([]byte, error) {
 func (c *readAheadConn) handleNextRequest(handler func(*queuedRequest)) {
 	c.handlerMutex.Lock()
 	defer c.handlerMutex.Unlock()
-	request, ok := <-c.requests
-	if !ok {
+	request, isFound := c.requests.popItem()
+	if !isFound {
 		panic(http.ErrAbortHandler)
 	}
 	notify.SendSignal(c.dequeued)
