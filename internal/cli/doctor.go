@@ -3,11 +3,14 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"pkgswarm/internal/cli/doctor"
+	"pkgswarm/internal/daemon/control"
 )
 
 // packagedSwarmPath is the swarm file of the Debian package's peer.
@@ -16,9 +19,10 @@ const packagedSwarmPath = "/etc/pkgswarm/swarm.toml"
 func newDoctorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "doctor",
-		Short: "Check apt's setup, the peer, trackers, reachability, clock and disk",
+		Short: "Check a peer and apt's setup, an origin and its swarm, or a tracker",
 		Long: "Check this machine's peer, and name the fix of each problem. The exit code is 1 if a check fails.\n" +
-			"With the origin's state directory, check the trackers and count the copies of the files.",
+			"With the origin's state directory, check the trackers, replicas, mirrors and peers.\n" +
+			"With a tracker's, check its votes and links.",
 		Args: cobra.NoArgs,
 	}
 	stateDirectory := addStateDirectoryFlag(command, peerStateDirectory)
@@ -30,7 +34,7 @@ func newDoctorCommand() *cobra.Command {
 			return err
 		}
 		if !command.Flags().Changed(stateDirectoryFlag) {
-			*stateDirectory = selectStateDirectory(peerStateDirectory, originStateDirectory)
+			*stateDirectory = selectDoctorDirectory()
 		}
 		var swarmPath string
 		if *stateDirectory == peerStateDirectory {
@@ -57,4 +61,18 @@ func newDoctorCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// selectDoctorDirectory prefers a packaged server, even a stopped one, to a peer that does not run.
+func selectDoctorDirectory() string {
+	running := selectStateDirectory(peerStateDirectory, originStateDirectory, trackerStateDirectory)
+	if control.IsListening(running) {
+		return running
+	}
+	for _, directory := range []string{originStateDirectory, trackerStateDirectory} {
+		if _, err := os.ReadDir(directory); errors.Is(err, fs.ErrPermission) || doctor.DetectRole(directory) != "peer" {
+			return directory
+		}
+	}
+	return peerStateDirectory
 }

@@ -55,6 +55,8 @@ func NewRootCommand() *cobra.Command {
 		newPrepareDeltasCommand(),
 		newListPlainHashesCommand(),
 		newGenerationsCommand(),
+		newReportCommand(),
+		newMirrorsCommand(),
 		newRosterCommand(),
 		newWithdrawCommand(),
 		newRotateKeyCommand(),

@@ -20,8 +20,10 @@ import (
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/daemon/monitoring"
 	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/account"
 	"pkgswarm/internal/origin/archivedir"
 	"pkgswarm/internal/origin/deltabuild"
 	"pkgswarm/internal/origin/deltaplan"
@@ -29,6 +31,7 @@ import (
 	"pkgswarm/internal/origin/garbage"
 	"pkgswarm/internal/origin/latedelta"
 	"pkgswarm/internal/origin/publishlog"
+	"pkgswarm/internal/origin/report"
 	"pkgswarm/internal/origin/restore"
 	"pkgswarm/internal/origin/rostersigner"
 	"pkgswarm/internal/quorum"
@@ -98,6 +101,7 @@ type origin struct {
 	restorer     *restore.Restorer
 	peerSource   *restore.PeerSource
 	rosterSigner rostersigner.Signer
+	reporter     *report.Reporter
 
 	// generationLock is held to change the catalog or to collect garbage. It guards the next three fields.
 	generationLock *semaphore.Weighted
@@ -214,6 +218,11 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 		Swarm: o.swarm, Key: o.key, StartTime: time.Now(), Countersign: o.proposer.CountersignRoster,
 	}
 	o.createRestorer(listener)
+	swarmAccount := account.Open(o.joinPath(accountFileName), o.Logger)
+	defer swarmAccount.Close()
+	if err := o.createReporter(swarmAccount); err != nil {
+		return err
+	}
 	return o.runServices(ctx, listener)
 }
 
@@ -225,6 +234,8 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	control.Handle(server, RosterMethod, o.changeRoster)
 	control.Handle(server, ReplicasMethod, requireRelease(o, o.changeReplicas))
 	control.Handle(server, GenerationsMethod, requireRelease(o, o.listGenerations))
+	control.Handle(server, monitoring.ReportMethod, o.reporter.HandleReport)
+	control.Handle(server, report.MirrorsMethod, o.reporter.HandleMirrors)
 
 	o.Logger.Info("origin started", "swarm", o.swarm.Name, "listen", listener.Addr().String(),
 		"generation", o.catalog.Generation())
@@ -235,7 +246,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	loops := []func(context.Context){
 		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop, o.runRemovalLoop,
 		o.runCollectionLoop, o.restorer.Run, o.runScrubLoop, o.deltas.Run,
-		o.runDeltaPlanLoop, o.lateDeltas.Run, o.archive.RunRefreshLoop, o.replicas.Run,
+		o.runDeltaPlanLoop, o.lateDeltas.Run, o.archive.RunRefreshLoop, o.replicas.Run, o.reporter.Run,
 	}
 	group.Go(func() error { return o.runReleaseAttempts(ctx) })
 	for _, runLoop := range loops {

@@ -46,6 +46,15 @@ func (c ReplicaChange) applyTo(roster index.Roster) (index.Roster, error) {
 			next.Replicas = append(next.Replicas, replica)
 		}
 	}
+	for _, replica := range c.Add {
+		for _, tracker := range next.Trackers {
+			if tracker.PublicKey == replica.PublicKey {
+				return next, fmt.Errorf(
+					"the key of replica %s is that of tracker %s; pass the name of a new file as --key",
+					replica.Address, tracker.Address)
+			}
+		}
+	}
 	next.RecordChanges(roster, time.Now(), index.ReplicasSetting)
 	return next, rostersigner.ValidateRoster(next, len(roster.Withdrawn))
 }

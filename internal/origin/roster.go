@@ -192,6 +192,12 @@ func applyServerChanges(roster *index.Roster, change RosterChange) error {
 		}
 		roster.RemoveMirror(mirrorURL)
 	}
+	for _, tracker := range change.AddTrackers {
+		if replica, isFound := roster.FindReplica(tracker.PublicKey); isFound {
+			return fmt.Errorf("the key of tracker %s is that of replica %s; pass the name of a new file as --key",
+				tracker.Address, replica.Address)
+		}
+	}
 	roster.Trackers = appendMissing(roster.Trackers, change.AddTrackers)
 	roster.Mirrors = appendMissing(roster.Mirrors, change.AddMirrors)
 	for mirrorURL, rate := range change.MirrorRates {

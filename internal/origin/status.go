@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/origin/report"
 	"pkgswarm/internal/origin/restore"
 	"pkgswarm/internal/replication"
 )
@@ -38,6 +39,7 @@ type Status struct {
 	Restoring bool `json:"restoring"`
 	restore.LostFiles
 	replication.Status
+	Report report.Metrics `json:"report"`
 }
 
 // statistics holds the mutable values of a [Status].
@@ -72,5 +74,6 @@ func (o *origin) buildStatus(context.Context, control.Empty, control.ProgressFun
 		Restoring:             o.restorer.IsRestoring(),
 		LostFiles:             o.restorer.LostFiles(),
 		Status:                o.replicas.ReadStatus(),
+		Report:                o.reporter.ReadMetrics(),
 	}, nil
 }

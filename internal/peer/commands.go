@@ -86,7 +86,7 @@ func (p *peer) handleGet(
 		result <- content.FetchEach(ctx, entries, func(ctx context.Context, entry index.Entry) error {
 			startedSize.Add(entry.Size)
 			defer completedSize.Add(entry.Size)
-			return p.storeEntry(ctx, entry)
+			return p.storeRequestedEntry(ctx, entry)
 		})
 	}()
 	for {
@@ -101,6 +101,20 @@ func (p *peer) handleGet(
 			})
 		}
 	}
+}
+
+// storeRequestedEntry calls storeEntry, and counts a package as delivered.
+func (p *peer) storeRequestedEntry(ctx context.Context, entry index.Entry) error {
+	if debian.IsIndexPath(entry.Path) {
+		return p.storeEntry(ctx, entry)
+	}
+	finish := p.usage.StartRequest()
+	if err := p.storeEntry(ctx, entry); err != nil {
+		finish(0)
+		return err
+	}
+	finish(entry.Size)
+	return nil
 }
 
 // storeEntry returns nil once entry is stored, intact and not withdrawn.

@@ -159,6 +159,7 @@ func (p *peer) handleTrackerConnect(self discovery.Contact) {
 	network := localstate.DeriveNetwork(self.Address.Addr())
 	p.exchange.SetNetwork(network, p.local.State().FindUplinkRate(network))
 	p.lateDeltas.HandleConnect()
+	p.usage.HandleConnect()
 	p.heads.SetTrackerReliable(true)
 	p.changes.NotifyAll()
 	p.switcher.RequestRetry()

@@ -38,6 +38,7 @@ import (
 	"pkgswarm/internal/peer/retention"
 	"pkgswarm/internal/peer/storedkeys"
 	"pkgswarm/internal/peer/uploadpolicy"
+	"pkgswarm/internal/peer/usagemeter"
 	"pkgswarm/internal/peer/usedindexes"
 	"pkgswarm/internal/peer/verification"
 	"pkgswarm/internal/storage/catalog"
@@ -85,6 +86,7 @@ type peer struct {
 	fetcher    *content.Fetcher
 	rebuilder  *rebuild.Rebuilder
 	lateDeltas *latedelta.Resolver
+	usage      *usagemeter.Meter
 
 	heads       *headsource.Source
 	switcher    *generation.Switcher
@@ -246,6 +248,7 @@ func (p *peer) createNetworkComponents() error {
 	})
 	p.exchange.SetMaxDownloadRate(int64(p.config.MaxDownloadRate))
 	p.lateDeltas = p.newLateDeltaResolver()
+	p.usage = p.newUsageMeter()
 	p.tracker = trackerclient.New(trackerclient.Config{
 		Identity: identity, ListenPort: p.endpoint.Port(), DialContext: p.endpoint.DialContext,
 		Region: p.config.Region, Sharing: announcedSharing[p.selectSharing()], Logger: p.logger,
@@ -261,6 +264,8 @@ func (p *peer) createNetworkComponents() error {
 		OnDisconnect:     p.handleTrackerDisconnect,
 		OnPong:           p.handleTrackerPong,
 		OnLateDeltas:     p.lateDeltas.HandleResults,
+		UsageProfile:     p.usage.Profile,
+		OnUsageReceipt:   p.usage.HandleReceipt,
 		OnConnectRequest: p.endpoint.HandleConnectRequest,
 	})
 	p.network = p.createNetworkMonitor()
@@ -304,7 +309,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 		p.heads.Run, p.switcher.Run, p.retention.Run, p.regenerator.Run, p.runContactSaving, p.local.Run,
 		p.runScrubs, p.storedKeys.Run, p.removeUnusedStagingTree,
 		p.rebuilder.Run, p.runPrefetch, p.runOverrideExport, p.runSwarmServerPolls, p.runNeighborRedials,
-		p.runHeldReleaseReads,
+		p.runHeldReleaseReads, p.usage.Run,
 	} {
 		loops.Go(func() { runLoop(ctx) })
 	}
@@ -312,6 +317,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 		return gateway.Serve(ctx, listener, gateway.Config{
 			Archive: p.archive, Admin: p.newAdminHandler(), AllowedNetworks: p.config.HTTPAllow,
 			Key: p.local.State().GatewayKey, IsOnHold: p.isOnHold, PollRebuild: p.pollRebuild, Logger: p.logger,
+			StartPackageRequest: p.usage.StartRequest,
 		})
 	})
 	group.Go(func() error { return p.newControlServer().Serve(ctx, p.config.StateDirectory) })

@@ -15,6 +15,7 @@ import (
 	"pkgswarm/internal/format/wire/trackerpb"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/tracker/sourcetable"
+	"pkgswarm/internal/tracker/usagerelay"
 )
 
 const (
@@ -36,11 +37,12 @@ const (
 
 // client is the connection of one peer.
 type client struct {
-	id         discovery.PeerID
-	stream     *trackerwire.Stream
-	generation atomic.Uint64
-	address    netip.AddrPort
-	limiter    *rate.Limiter
+	id           discovery.PeerID
+	stream       *trackerwire.Stream
+	generation   atomic.Uint64
+	address      netip.AddrPort
+	limiter      *rate.Limiter
+	usageProfile usagerelay.Profile
 	// pongMutex is held from a ping to its pong, which keeps the pongs in order.
 	pongMutex sync.Mutex
 
@@ -95,6 +97,7 @@ func (s *server) receiveMessage(ctx context.Context, c *client, isFirst bool) er
 		return err
 	}
 	s.downloads.addReport(message.DownloadedBytes)
+	s.receiveUsage(c, message)
 	if isFirst {
 		if err := s.applyProfile(ctx, c, message.Profile); err != nil {
 			return err
@@ -196,6 +199,7 @@ func (s *server) handleClientMessage(ctx context.Context, c *client, message *tr
 	if err != nil {
 		return err
 	}
+	s.usage.RecordHeldKeys(c.id, announce.Completed)
 	if announce.IsBackground && len(announce.Requests) > 0 && s.admission.isBusy() {
 		announce.Requests = nil
 		s.admission.shedCount.Add(1)

@@ -28,6 +28,8 @@ type Status struct {
 	HeadTime   time.Time `json:"head_time,omitzero"`
 	// TrackerCount is the number of trackers in the roster.
 	TrackerCount int `json:"tracker_count"`
+	// IsUnlisted is set while the roster lacks this tracker's key.
+	IsUnlisted bool `json:"unlisted"`
 	// PeersByGeneration counts the connected peers. Its lowest generation includes all older ones.
 	PeersByGeneration map[uint64]int `json:"peers_by_generation"`
 	// These counters sum the downloads that peers have reported to this tracker.
@@ -36,6 +38,8 @@ type Status struct {
 	BytesFromOrigin  uint64 `json:"bytes_from_origin"`
 	// ShedAnnouncesTotal counts the announces whose background requests got a retry time.
 	ShedAnnouncesTotal uint64 `json:"shed_announces_total"`
+	// PendingReportCount counts the peers' usage reports that the origin has not fetched.
+	PendingReportCount int `json:"pending_report_count"`
 	sourcetable.Statistics
 	quorum.VoterStatus
 }
@@ -48,6 +52,8 @@ func (s *server) buildStatus() Status {
 		BytesFromPeers: s.downloads.fromPeers.Load(), BytesFromMirrors: s.downloads.fromMirrors.Load(),
 		BytesFromOrigin: s.downloads.fromOrigin.Load(),
 	}
+	_, isListed := s.findTracker(s.identity.PublicKey())
+	status.IsUnlisted, status.PendingReportCount = !isListed, s.usage.CountPending()
 	if status.Generation > 0 {
 		status.HeadTime = state.Head.Time
 	}

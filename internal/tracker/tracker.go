@@ -27,9 +27,11 @@ import (
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/format/usage"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/tracker/sourcetable"
+	"pkgswarm/internal/tracker/usagerelay"
 )
 
 // Defaults of [Config].
@@ -39,6 +41,9 @@ const (
 )
 
 const maxHandshakes = 4096
+
+// VoterDirectoryName is the name of the votes' directory in a state directory.
+const VoterDirectoryName = "quorum"
 
 // Config configures [Run].
 type Config struct {
@@ -62,6 +67,7 @@ type server struct {
 	// probeSlots limits the concurrent reachability tests.
 	probeSlots chan struct{}
 	lateDeltas *lateDeltaTable
+	usage      *usagerelay.Relay
 	admission  *admission
 	table      *sourcetable.Table
 	// rosterChanged signals maintainLinks.
@@ -153,11 +159,12 @@ func newServer(config Config) (*server, error) {
 	}
 	readClock := func() time.Duration { return time.Since(s.startedAt) }
 	s.admission = newAdmission(runtime.GOMAXPROCS(0), readClock, readProcessCPUTime)
+	s.usage = s.newUsageRelay()
 	s.table = sourcetable.New(sourcetable.Config{
 		ID: identity.ID(), Now: readClock, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Effects: s,
 	})
 	s.voter, err = quorum.OpenVoter(quorum.VoterConfig{
-		Directory: filepath.Join(config.StateDirectory, "quorum"), Swarm: swarm, Key: key,
+		Directory: filepath.Join(config.StateDirectory, VoterDirectoryName), Swarm: swarm, Key: key,
 		OnRelease: s.pushState, BeforeCatchUp: s.mergeMirrorStates, Logger: s.logger,
 	})
 	if err != nil {
@@ -178,7 +185,7 @@ func (s *server) acceptConnections(ctx context.Context, listener net.Listener, c
 		Identity: s.identity,
 		Protocols: []string{
 			trackerwire.ClientProtocol, trackerwire.LinkProtocol, trackerwire.StatisticsProtocol, quorum.Protocol,
-			trackerwire.LateDeltaProtocol,
+			trackerwire.LateDeltaProtocol, usage.Protocol,
 		},
 		MaxConnections:          int(cmp.Or(config.MaxConnections, DefaultMaxConnections)),
 		MaxConnectionsPerSource: int(cmp.Or(config.MaxConnectionsPerAddress, DefaultMaxConnectionsPerAddress)),
@@ -194,6 +201,9 @@ func (s *server) acceptConnections(ctx context.Context, listener net.Listener, c
 				s.logger.Debug("statistics connection ended", "error", s.serveStatistics(conn))
 			case trackerwire.LateDeltaProtocol:
 				s.logger.Debug("late delta connection ended", "error", s.serveLateDeltas(ctx, conn))
+			case usage.Protocol:
+				err := s.usage.Serve(ctx, conn, func() bool { return s.hasSigningKey(conn) })
+				s.logger.Debug("usage connection ended", "error", err)
 			default:
 				s.voter.ServeConn(ctx, conn)
 			}

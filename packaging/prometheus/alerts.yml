@@ -78,9 +78,37 @@ groups:
 
       - alert: PkgswarmLowPeerShare
         expr: >
-          sum(increase(pkgswarm_peer_bytes_from_mirrors_total[1d])) + sum(increase(pkgswarm_peer_bytes_from_origin_total[1d]))
-          > sum(increase(pkgswarm_peer_bytes_from_peers_total[1d]))
+          sum(increase(pkgswarm_origin_report_server_bytes_total[1d]))
+          > sum(increase(pkgswarm_origin_report_peer_bytes_total[1d])) + sum(increase(pkgswarm_origin_report_delta_saved_bytes_total[1d]))
         for: 6h
         labels: {severity: warning}
         annotations:
           summary: "Servers supply most downloads. Check the trackers and the peers' firewalls."
+
+      - alert: PkgswarmTrackerUnreachable
+        expr: pkgswarm_origin_report_tracker_reachable == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The origin cannot reach tracker {{ $labels.address }}. Run pkgswarm doctor there."
+
+      - alert: PkgswarmMirrorUnreachable
+        expr: pkgswarm_origin_report_mirror_reachable == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.url }} does not answer. Tell its operator, or run pkgswarm roster remove-mirror."
+
+      - alert: PkgswarmMirrorBehind
+        expr: pkgswarm_origin_report_mirror_lag_seconds > 8 * 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.url }} lags by {{ $value | humanizeDuration }}. Tell its operator, or run pkgswarm roster remove-mirror."
+
+      - alert: PkgswarmSlowSpread
+        expr: pkgswarm_origin_report_current_peer_count < 0.9 * pkgswarm_origin_report_online_peer_count
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value }} online peers have the newest generation. Unless the others are on hold, run pkgswarm doctor on one."

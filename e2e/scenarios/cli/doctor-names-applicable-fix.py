@@ -6,8 +6,6 @@ for a healthy peer that apt uses. With --stopped-origin, the origin is stopped.
 Expected: no fix says to enable apt or to restart the peer. In the control, root runs it for that peer.
 """
 # variants: --unprivileged --stopped-origin
-# expected-failure --stopped-origin: fixes that do not apply: \['
-# expected-failure --unprivileged: fixes that do not apply: \['
 from lib import IS_CONTROL
 
 import re

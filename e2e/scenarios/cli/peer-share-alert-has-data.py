@@ -4,7 +4,6 @@
 Trigger: no peer is scraped, because peers are other people's machines.
 Expected: one of the targets exports each metric in the alert's expression. The control scrapes a peer too.
 """
-# expected-failure: not scraped: \['pkgswarm_peer_
 from lib import IS_CONTROL
 
 import pathlib

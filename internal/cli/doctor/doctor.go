@@ -1,10 +1,11 @@
-// Package doctor diagnoses the installation of a peer or an origin.
+// Package doctor diagnoses the installation of a peer, an origin or a tracker.
 package doctor
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -12,6 +13,7 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/daemon/monitoring"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer"
 )
@@ -28,59 +30,63 @@ const (
 	minFreeInodeCount = 1000
 )
 
-// Severity classifies a finding.
-type Severity string
-
-// Severities. With a warning the peer still serves apt; with a failure it does not.
+// The severities of a [Finding].
 const (
-	OK      Severity = "ok"
-	Warning Severity = "warning"
-	Failure Severity = "failure"
+	OK      = monitoring.OK
+	Warning = monitoring.Warning
+	Failure = monitoring.Failure
 )
 
 // Finding is the result of one check.
-type Finding struct {
-	Check    string   `json:"check"`
-	Severity Severity `json:"severity"`
-	Message  string   `json:"message"`
-	// Fix is empty only if Severity is OK.
-	Fix string `json:"fix,omitempty"`
-}
+type Finding monitoring.Finding
 
-// RunChecks examines the peer that uses stateDirectory and the apt configuration of system, or the origin there.
-// swarmPath is the peer's swarm file, or empty if that is unknown.
+// RunChecks examines the origin or the tracker that uses stateDirectory, or else the peer and the apt configuration of
+// system. swarmPath is the peer's swarm file, or empty if that is unknown.
 func RunChecks(ctx context.Context, stateDirectory, swarmPath string, system aptconfig.System) []Finding {
 	status, err := fetchSettledStatus(ctx, stateDirectory)
-	if err == nil && status.Role == "origin" {
+	role := status.Role
+	if err != nil {
+		role = DetectRole(stateDirectory)
+	}
+	switch {
+	case errors.Is(err, fs.ErrPermission):
+		message := "only root and the daemon's user can ask the daemon of " + stateDirectory
+		return []Finding{{"daemon", Failure, message, `run "sudo pkgswarm doctor"`}}
+	case err != nil && role != peerRole:
+		return []Finding{{"daemon", Failure, err.Error(), formatRestartFix(role)}, checkDisk(stateDirectory, role)}
+	case role == originRole:
 		return checkOrigin(ctx, stateDirectory)
+	case role == trackerRole:
+		return checkTracker(ctx, stateDirectory)
 	}
 	findings := []Finding{checkApt(ctx, system, stateDirectory, status)}
-	switch {
-	case err != nil:
+	if err != nil {
 		return append(findings, diagnoseStatusError(err, swarmPath))
-	case status.Role != "peer":
-		return append(findings, Finding{
-			"daemon", Failure, fmt.Sprintf("the daemon of %s has the role %q", stateDirectory, status.Role),
-			"pass the --state-directory of a peer or an origin",
-		})
 	}
 	findings = append(findings, checkReplicaRole(status)...)
 	return append(findings, checkGeneration(status), checkTrackers(status), checkReachability(status),
-		checkClock(status, time.Now()), checkDownloads(status), checkStore(status), checkDisk(stateDirectory))
+		checkClock(status, time.Now()), checkDownloads(status), checkStore(status), checkDisk(stateDirectory, role))
+}
+
+// formatRestartCommand includes reset-failed, without which systemd refuses a unit that has reached its start limit.
+func formatRestartCommand(role string) string {
+	return fmt.Sprintf(`run "systemctl reset-failed pkgswarm-%[1]s; systemctl restart pkgswarm-%[1]s"`, role)
+}
+
+func formatRestartFix(role string) string {
+	return fmt.Sprintf(`as root, %s and read "journalctl -u pkgswarm-%s"`, formatRestartCommand(role), role)
 }
 
 // diagnoseStatusError returns the finding for a peer that does not answer.
 func diagnoseStatusError(statusErr error, swarmPath string) Finding {
-	// Without reset-failed, systemd refuses the restart of a unit that has reached its start limit.
-	const restartFix = `run "systemctl reset-failed pkgswarm-peer; systemctl restart pkgswarm-peer"`
 	if swarmPath != "" && errors.Is(statusErr, control.ErrNotRunning) {
 		if _, err := index.LoadSwarm(swarmPath); err != nil {
-			fix := fmt.Sprintf("as root, copy the distribution's swarm.toml to %s and %s", swarmPath, restartFix)
+			fix := fmt.Sprintf("as root, copy the distribution's swarm.toml to %s and %s", swarmPath,
+				formatRestartCommand(peerRole))
 			return Finding{"daemon", Failure, err.Error(), fix}
 		}
 	}
-	fix := fmt.Sprintf(`as root, %s and read "journalctl -u pkgswarm-peer"`, restartFix)
-	return Finding{"daemon", Failure, statusErr.Error(), fix}
+	return Finding{"daemon", Failure, statusErr.Error(), formatRestartFix(peerRole)}
 }
 
 func checkTrackers(status peer.Status) Finding {
@@ -95,6 +101,9 @@ func checkTrackers(status peer.Status) Finding {
 
 func checkReachability(status peer.Status) Finding {
 	switch {
+	case status.ReplicaStatus != nil:
+		message := "a replica serves at " + status.ListenAddress + ", which the origin checks"
+		return Finding{"reachability", OK, message, ""}
 	case status.Sharing != "internet":
 		return Finding{"reachability", OK, "not needed with sharing = " + string(status.Sharing), ""}
 	case !status.TrackerConnected:
@@ -129,7 +138,7 @@ func checkClock(status peer.Status, now time.Time) Finding {
 	return Finding{"clock", OK, "consistent with the last publish", ""}
 }
 
-func checkDisk(stateDirectory string) Finding {
+func checkDisk(stateDirectory, role string) Finding {
 	var fileSystem unix.Statfs_t
 	if err := unix.Statfs(stateDirectory, &fileSystem); err != nil {
 		return Finding{
@@ -143,9 +152,11 @@ func checkDisk(stateDirectory string) Finding {
 		return Finding{"disk", Warning, message, "delete files on that file system"}
 	}
 	if freeSpace < minFreeSpace {
-		return Finding{
-			"disk", Warning, message, `free disk space, for example with "pkgswarm clean" and "apt-get clean"`,
+		fix := "free disk space"
+		if role == peerRole {
+			fix += `, for example with "pkgswarm clean" and "apt-get clean"`
 		}
+		return Finding{"disk", Warning, message, fix}
 	}
 	return Finding{"disk", OK, message, ""}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/daemon/monitoring"
 	"pkgswarm/internal/peer"
 )
 
@@ -15,7 +16,7 @@ func TestEveryProblemHasItsSeverityAndNamesAFix(t *testing.T) {
 	withoutInstallation := RunChecks(t.Context(), t.TempDir(), "", system)
 	for name, test := range map[string]struct {
 		actual   Finding
-		expected Severity
+		expected monitoring.Severity
 	}{
 		"apt not enabled":  {withoutInstallation[0], Failure},
 		"replica's apt":    {checkApt(t.Context(), system, "", peer.Status{Prefetch: peer.PrefetchAll}), OK},
@@ -36,7 +37,7 @@ func TestEveryProblemHasItsSeverityAndNamesAFix(t *testing.T) {
 		"clock behind":      {checkClock(peer.Status{Generation: 1, HeadTime: now.Add(time.Minute)}, now), Failure},
 		"clock ahead":       {checkClock(peer.Status{Generation: 1, HeadTime: now.AddDate(-1, 0, 0)}, now), Warning},
 		"clock correct":     {checkClock(peer.Status{Generation: 1, HeadTime: now.Add(-time.Hour)}, now), OK},
-		"missing directory": {checkDisk(t.TempDir() + "/missing"), Failure},
+		"missing directory": {checkDisk(t.TempDir()+"/missing", peerRole), Failure},
 	} {
 		if test.actual.Severity != test.expected || (test.actual.Fix == "") != (test.expected == OK) {
 			t.Errorf("%s: expected severity %s, and a fix for a problem, actual %+v", name, test.expected, test.actual)

@@ -55,6 +55,9 @@ func NewHandler(stateDirectory string) http.Handler {
 		fmt.Fprintf(writer, "%s\n", status)
 	})
 	handleWithStatus("GET /-/metrics", serveMetrics)
+	mux.HandleFunc("GET /-/report.json", func(writer http.ResponseWriter, request *http.Request) {
+		serveReport(writer, request, stateDirectory)
+	})
 	mux.Handle("GET /{$}", http.RedirectHandler("/-/", http.StatusFound))
 	mux.HandleFunc("GET /-/{file...}", func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:")

@@ -17,7 +17,7 @@ func FetchStatus(ctx context.Context, stateDirectory string) (json.RawMessage, e
 
 // Field is one value of a status object. Its name determines its meaning:
 //
-//	bytes_*            counter of bytes
+//	bytes_*            counter of bytes, as is *_bytes_total
 //	*_total            counter
 //	*_bytes, *_size    gauge of bytes
 //	*_time             RFC 3339 time
@@ -37,7 +37,7 @@ func (f Field) IsCounter() bool {
 // IsByteAmount reports whether the value's unit is the byte.
 func (f Field) IsByteAmount() bool {
 	return strings.HasPrefix(f.Name, "bytes_") || strings.HasSuffix(f.Name, "_bytes") ||
-		strings.HasSuffix(f.Name, "_size")
+		strings.HasSuffix(f.Name, "_size") || strings.HasSuffix(f.Name, "_bytes_total")
 }
 
 // ParseFields returns the fields of a status object in their original order. The

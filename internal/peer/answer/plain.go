@@ -23,7 +23,7 @@ func (a *Archive) openPlainOrPublished(
 	if file == nil {
 		return a.openResolved(rebuild.WithoutDeltas(ctx), resolved)
 	}
-	return gateway.PlainFile{File: plainFile{file, a, resolved, expected.Size}}, nil
+	return gateway.PlainFile{File: plainFile{file, a, resolved, expected.Size}, PublishedSize: resolved.Size}, nil
 }
 
 // plainFile is a complete file that fails once its published form is withdrawn.

@@ -46,7 +46,10 @@ var ErrUnconfirmedAbsence = fmt.Errorf("no tracker confirms the head: %w", ErrNo
 type UncompressedFile struct{ File }
 
 // PlainFile is the plain form of the package that the apt method requested.
-type PlainFile struct{ File }
+type PlainFile struct {
+	File
+	PublishedSize int64
+}
 
 // ReleaseFile is a suite's InRelease or Release file.
 type ReleaseFile struct {

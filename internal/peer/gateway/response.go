@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"pkgswarm/internal/format/aptprotocol"
+	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/transfer/demand"
 )
@@ -62,6 +63,11 @@ func (g *gateway) serveFile(
 	g.resetHeader(writer.Header(), request)
 	response := &fileResponse{
 		ctx: ctx, writer: writer, onProgress: extendDeadlines, largeBufferSlots: g.largeBufferSlots,
+	}
+	isMetadata := debian.IsIndexPath(path) || strings.HasPrefix(path, index.MetadataDirectory+"/")
+	if g.StartPackageRequest != nil && !isMetadata {
+		finish := g.StartPackageRequest()
+		defer func() { finish(response.countDeliveredBytes()) }()
 	}
 	response.stopReports = g.startProgressReports(ctx, connection, request, extendDeadlines)
 	err := response.sendFile(request, opening)
@@ -119,6 +125,7 @@ type fileResponse struct {
 
 	statusCode    int
 	remainingSize int64
+	sentSize      int64
 	isHeaderSent  bool
 	// err is the read or write error, which ServeContent does not return.
 	err error
@@ -211,7 +218,16 @@ func (r *fileResponse) Write(data []byte) (int, error) {
 	r.sendHeader()
 	var byteCount int
 	byteCount, r.err = r.writer.Write(data)
+	r.sentSize += int64(byteCount)
 	return byteCount, r.err
+}
+
+// countDeliveredBytes returns the bytes of the published file that the response has replaced.
+func (r *fileResponse) countDeliveredBytes() int64 {
+	if plain, isPlain := r.file.(PlainFile); isPlain && r.sentSize > 0 {
+		return int64(float64(r.sentSize) / float64(plain.Size()) * float64(plain.PublishedSize))
+	}
+	return r.sentSize
 }
 
 func (r *fileResponse) sendHeader() {

@@ -44,6 +44,8 @@ type Config struct {
 	IsOnHold func() bool
 	// PollRebuild describes the rebuild of the content that a client waits for next. It may be nil.
 	PollRebuild func(index.Hash) RebuildProgress
+	// StartPackageRequest is called for each file that is no index, and finish with the bytes sent. It may be nil.
+	StartPackageRequest func() (finish func(deliveredBytes int64))
 	// Admin serves the paths under /-/. It may be nil.
 	Admin http.Handler
 	// AllowedNetworks lists the clients that may connect besides loopback ones.

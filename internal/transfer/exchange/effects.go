@@ -54,7 +54,7 @@ func (e effects) ConnectContentServer(id scheduler.ContentServerID) {
 			return
 		}
 		s := newSession(conn)
-		s.isContentServer, s.serverID = true, id
+		s.isContentServer, s.serverID, s.serverURL = true, id, server.URL
 		e.postSession(s)
 	})
 }

@@ -112,6 +112,7 @@ type Exchange struct {
 	workers sync.WaitGroup
 
 	bytesUploaded, bytesFromSessions atomic.Int64
+	sessionBytesByServer             mirror.ByteCounts
 	// unreadableKeys holds the keys whose offers resume after readRetryDelay.
 	unreadableKeys sync.Map
 

@@ -175,6 +175,9 @@ func (e *Exchange) receivePiece(s *session, piece pieceID, data []byte) (func(),
 		}
 		if piece.index != scheduler.PieceHashesIndex {
 			e.stats.countPiece(s, size, isNew, isRelayed)
+			if s.isContentServer {
+				e.sessionBytesByServer.AddBytes(s.serverURL, size)
+			}
 		}
 	}, nil
 }

@@ -33,7 +33,8 @@ type session struct {
 	id      discovery.PeerID
 	conn    *transport.Conn
 	address netip.Addr
-	// serverID is valid if isContentServer is set.
+	// serverID and serverURL are valid if isContentServer is set.
+	serverURL       string
 	isContentServer bool
 	serverID        scheduler.ContentServerID
 	openedAt        time.Time

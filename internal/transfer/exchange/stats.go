@@ -127,6 +127,17 @@ func (e *Exchange) Stats() Stats {
 	return stats
 }
 
+// CountBytesByServer divides BytesFromMirrors and BytesFromOrigin, except BytesFromExportingPeers, among URLs.
+func (e *Exchange) CountBytesByServer() map[string]int64 {
+	counts := e.sessionBytesByServer.Counts()
+	if e.config.Servers != nil {
+		for serverURL, byteCount := range e.config.Servers.CountBytesByServer() {
+			counts[serverURL] += byteCount
+		}
+	}
+	return counts
+}
+
 // ReceivedBytes returns the content bytes from all sessions and servers, without the event loop's delay.
 func (e *Exchange) ReceivedBytes() int64 { return e.bytesFromSessions.Load() + e.countServerBytes() }
 

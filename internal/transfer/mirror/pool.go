@@ -69,6 +69,7 @@ type Pool struct {
 	transferSlots [sourceCount]*semaphore.Weighted
 
 	receivedBytes [sourceCount]atomic.Int64
+	bytesByServer ByteCounts
 	spareBytes    atomic.Int64
 	downloadLimit ratelimit.Bucket
 

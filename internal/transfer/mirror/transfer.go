@@ -151,8 +151,10 @@ func (t *transfer) openBody(ctx context.Context, path string, offset, endOffset 
 		body.Close()
 		return nil, err
 	}
+	serverURL := t.target.configuredURL
 	body.onRead = func(byteCount int) {
 		p.receivedBytes[f.Source].Add(int64(byteCount))
+		p.bytesByServer.AddBytes(serverURL, int64(byteCount))
 		if f.UsesSpareCapacity {
 			p.spareBytes.Add(int64(byteCount))
 		}

@@ -84,6 +84,10 @@ type Config struct {
 	OnPong func(isConfirmed bool)
 	// OnLateDeltas receives the results of [Client.QueryLateDeltas]. It may be nil.
 	OnLateDeltas func(documents [][]byte, answeredSerial uint64)
+	// UsageProfile returns the profile for a new connection, and OnUsageReceipt receives the answers to
+	// [Client.SendUsage]. Both may be nil.
+	UsageProfile   func() *trackerpb.UsageProfile
+	OnUsageReceipt func(*trackerpb.UsageReceipt)
 }
 
 // Status describes the tracker connection.

@@ -256,6 +256,9 @@ func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessag
 	if late := message.LateDeltas; late != nil && c.config.OnLateDeltas != nil {
 		c.config.OnLateDeltas(late.Documents, late.AnsweredSerial)
 	}
+	if message.UsageReceipt != nil && c.config.OnUsageReceipt != nil {
+		c.config.OnUsageReceipt(message.UsageReceipt)
+	}
 	if len(message.RefillKeys) > 0 {
 		c.announceRefill(slices.Sorted(discovery.DecodeKeys(message.RefillKeys)))
 	}

@@ -83,7 +83,11 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 		profile.Ipv6Address = trackerwire.AppendAddress(nil, netip.AddrPortFrom(address, c.config.ListenPort))
 	}
 	conn.report = c.buildReport()
-	conn.stream.Send(&trackerpb.ClientMessage{Profile: profile, Report: conn.report}, 0)
+	firstMessage := &trackerpb.ClientMessage{Profile: profile, Report: conn.report}
+	if c.config.UsageProfile != nil {
+		firstMessage.UsageProfile = c.config.UsageProfile()
+	}
+	conn.stream.Send(firstMessage, 0)
 	if err := conn.stream.Receive(&conn.firstMessage, trackerwire.MaxServerMessageSize); err != nil {
 		return nil, err
 	}

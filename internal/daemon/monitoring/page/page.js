@@ -1,3 +1,6 @@
+import { createElement, findElement, formatBytes, formatCount, formatShare, renderBars, renderDefinitions, setColor, sumValues } from "./elements.js";
+import { refreshReport } from "./report.js";
+
 const refreshIntervalMs = 2000;
 const maxSampleCount = 61;
 const maxGenerationRowCount = 8;
@@ -12,51 +15,11 @@ const uploadCounter = { field: "bytes_uploaded", label: "Upload", color: "var(--
 /** The latest statuses, oldest first, each with its time in seconds. */
 const samples = [];
 
-const findElement = (selector) => document.querySelector(selector);
-const sumValues = (rows) => rows.reduce((sum, row) => sum + row.value, 0);
-const formatCount = (count) => count.toLocaleString("en");
-const formatShare = (part, total) => `${total > 0 ? Math.round((100 * part) / total) : 0}%`;
-
-function formatBytes(byteCount) {
-  const units = ["B", "kB", "MB", "GB", "TB", "PB", "EB"];
-  const exponent = Math.floor(Math.log10(Math.max(byteCount, 1)) / 3);
-  return `${Number((byteCount / 1000 ** exponent).toPrecision(3))} ${units[exponent]}`;
-}
-
 function formatField(name, value) {
   if (typeof value === "boolean") return value ? "yes" : "no";
   if (typeof value === "number") return /^bytes_|_(bytes|size)$/.test(name) ? formatBytes(value) : String(value);
   if (name.endsWith("_time")) return Date.parse(value) > 0 ? new Date(value).toLocaleString() : "never";
   return value;
-}
-
-function createElement(tagName, ...children) {
-  const element = document.createElement(tagName);
-  element.append(...children);
-  return element;
-}
-
-function setColor(element, color) {
-  element.style.setProperty("--color", color);
-  return element;
-}
-
-function renderDefinitions(selector, definitions) {
-  findElement(selector).replaceChildren(
-    ...definitions.map(([term, text]) => createElement("div", createElement("dt", term), createElement("dd", text))),
-  );
-}
-
-function renderBars(selector, rows, formatValue) {
-  findElement(selector).hidden = rows.length === 0;
-  findElement(`${selector} .bars`).replaceChildren(
-    ...rows.flatMap(({ label, value, color }) => {
-      const bar = setColor(createElement("div"), color);
-      bar.className = "bar";
-      bar.style.setProperty("--share", formatShare(value, sumValues(rows)));
-      return [createElement("span", label), bar, createElement("span", formatValue(value))];
-    }),
-  );
 }
 
 function renderGenerations(peersByGeneration) {
@@ -107,7 +70,7 @@ function renderStatus(status) {
   }
   if (status.bytes_saved_with_deltas > 0) summary.push(["Saved with deltas", formatBytes(status.bytes_saved_with_deltas)]);
   if (isReported(uploadCounter)) summary.push(["Uploaded", formatBytes(status.bytes_uploaded)]);
-  renderDefinitions("#summary", summary);
+  if (status.role !== "origin") renderDefinitions("#summary", summary);
 
   renderBars("#sources", sources, formatBytes);
   renderGenerations(status.peers_by_generation ?? {});
@@ -129,6 +92,7 @@ async function refreshStatus() {
     const status = await response.json();
     if (samples.push({ status, time: performance.now() / 1000 }) > maxSampleCount) samples.shift();
     renderStatus(status);
+    if (status.role === "origin") await refreshReport();
     errorElement.hidden = true;
   } catch (error) {
     errorElement.textContent = `The daemon does not answer: ${error.message}`;

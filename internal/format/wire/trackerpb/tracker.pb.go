@@ -46,6 +46,8 @@ type ClientMessage struct {
 	PunchOutcome   uint32          `protobuf:"varint,13,opt,name=punch_outcome,json=punchOutcome,proto3" json:"punch_outcome,omitempty"`
 	WaitReport     *WaitReport     `protobuf:"bytes,12,opt,name=wait_report,json=waitReport,proto3" json:"wait_report,omitempty"`
 	LateDeltaQuery *LateDeltaQuery `protobuf:"bytes,40,opt,name=late_delta_query,json=lateDeltaQuery,proto3" json:"late_delta_query,omitempty"`
+	UsageProfile   *UsageProfile   `protobuf:"bytes,41,opt,name=usage_profile,json=usageProfile,proto3" json:"usage_profile,omitempty"`
+	UsageReport    *UsageReport    `protobuf:"bytes,42,opt,name=usage_report,json=usageReport,proto3" json:"usage_report,omitempty"`
 	// No client awaits the requests, so the tracker may answer them with retry_after_milliseconds instead.
 	IsBackground  bool `protobuf:"varint,11,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -176,6 +178,20 @@ func (x *ClientMessage) GetWaitReport() *WaitReport {
 func (x *ClientMessage) GetLateDeltaQuery() *LateDeltaQuery {
 	if x != nil {
 		return x.LateDeltaQuery
+	}
+	return nil
+}
+
+func (x *ClientMessage) GetUsageProfile() *UsageProfile {
+	if x != nil {
+		return x.UsageProfile
+	}
+	return nil
+}
+
+func (x *ClientMessage) GetUsageReport() *UsageReport {
+	if x != nil {
+		return x.UsageReport
 	}
 	return nil
 }
@@ -695,8 +711,9 @@ type ServerMessage struct {
 	MayBeBehind bool        `protobuf:"varint,20,opt,name=may_be_behind,json=mayBeBehind,proto3" json:"may_be_behind,omitempty"`
 	SpareGrant  *SpareGrant `protobuf:"bytes,14,opt,name=spare_grant,json=spareGrant,proto3" json:"spare_grant,omitempty"`
 	// It accompanies the first message.
-	ProtocolVersion uint32      `protobuf:"varint,30,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	LateDeltas      *LateDeltas `protobuf:"bytes,40,opt,name=late_deltas,json=lateDeltas,proto3" json:"late_deltas,omitempty"`
+	ProtocolVersion uint32        `protobuf:"varint,30,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	LateDeltas      *LateDeltas   `protobuf:"bytes,40,opt,name=late_deltas,json=lateDeltas,proto3" json:"late_deltas,omitempty"`
+	UsageReceipt    *UsageReceipt `protobuf:"bytes,41,opt,name=usage_receipt,json=usageReceipt,proto3" json:"usage_receipt,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -832,6 +849,13 @@ func (x *ServerMessage) GetProtocolVersion() uint32 {
 func (x *ServerMessage) GetLateDeltas() *LateDeltas {
 	if x != nil {
 		return x.LateDeltas
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetUsageReceipt() *UsageReceipt {
+	if x != nil {
+		return x.UsageReceipt
 	}
 	return nil
 }
@@ -1370,11 +1394,420 @@ func (x *LateDeltaDemand) GetWaiterCounts() map[uint64]uint32 {
 	return nil
 }
 
+// UsageProfile describes a peer for the origin's report. It accompanies the first message, and follows each change.
+type UsageProfile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The histogram bucket of the bytes that the peer has uploaded in 24 hours.
+	UploadBucket uint32 `protobuf:"varint,1,opt,name=upload_bucket,json=uploadBucket,proto3" json:"upload_bucket,omitempty"`
+	// A replica or an exporting mirror. It sends no UsageReport, and counts as no machine.
+	IsServer      bool `protobuf:"varint,2,opt,name=is_server,json=isServer,proto3" json:"is_server,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageProfile) Reset() {
+	*x = UsageProfile{}
+	mi := &file_trackerpb_tracker_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageProfile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageProfile) ProtoMessage() {}
+
+func (x *UsageProfile) ProtoReflect() protoreflect.Message {
+	mi := &file_trackerpb_tracker_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageProfile.ProtoReflect.Descriptor instead.
+func (*UsageProfile) Descriptor() ([]byte, []int) {
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *UsageProfile) GetUploadBucket() uint32 {
+	if x != nil {
+		return x.UploadBucket
+	}
+	return 0
+}
+
+func (x *UsageProfile) GetIsServer() bool {
+	if x != nil {
+		return x.IsServer
+	}
+	return false
+}
+
+// UsageReceipt identifies a UsageReport. To a peer, it states that the origin has saved that report.
+type UsageReceipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and new at each start of the peer.
+	ReporterId    uint64 `protobuf:"fixed64,1,opt,name=reporter_id,json=reporterId,proto3" json:"reporter_id,omitempty"`
+	Serial        uint32 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageReceipt) Reset() {
+	*x = UsageReceipt{}
+	mi := &file_trackerpb_tracker_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageReceipt) ProtoMessage() {}
+
+func (x *UsageReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_trackerpb_tracker_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageReceipt.ProtoReflect.Descriptor instead.
+func (*UsageReceipt) Descriptor() ([]byte, []int) {
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *UsageReceipt) GetReporterId() uint64 {
+	if x != nil {
+		return x.ReporterId
+	}
+	return 0
+}
+
+func (x *UsageReceipt) GetSerial() uint32 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+// UsageReport counts what has happened since the peer's previous one. The peer repeats it until it has the receipt.
+type UsageReport struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Receipt              *UsageReceipt          `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	PackageBytes         uint64                 `protobuf:"varint,2,opt,name=package_bytes,json=packageBytes,proto3" json:"package_bytes,omitempty"`
+	BytesFromPeers       uint64                 `protobuf:"varint,3,opt,name=bytes_from_peers,json=bytesFromPeers,proto3" json:"bytes_from_peers,omitempty"`
+	BytesFromServers     uint64                 `protobuf:"varint,4,opt,name=bytes_from_servers,json=bytesFromServers,proto3" json:"bytes_from_servers,omitempty"`
+	BytesSavedWithDeltas uint64                 `protobuf:"varint,5,opt,name=bytes_saved_with_deltas,json=bytesSavedWithDeltas,proto3" json:"bytes_saved_with_deltas,omitempty"`
+	// Parts of bytes_from_servers. A key is the CRC-32 of the server's URL in the roster.
+	BytesByServer map[uint32]uint64 `protobuf:"bytes,6,rep,name=bytes_by_server,json=bytesByServer,proto3" json:"bytes_by_server,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The histogram bucket of the milliseconds of each wait.
+	WaitBuckets   []uint32 `protobuf:"varint,7,rep,packed,name=wait_buckets,json=waitBuckets,proto3" json:"wait_buckets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageReport) Reset() {
+	*x = UsageReport{}
+	mi := &file_trackerpb_tracker_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageReport) ProtoMessage() {}
+
+func (x *UsageReport) ProtoReflect() protoreflect.Message {
+	mi := &file_trackerpb_tracker_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageReport.ProtoReflect.Descriptor instead.
+func (*UsageReport) Descriptor() ([]byte, []int) {
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *UsageReport) GetReceipt() *UsageReceipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *UsageReport) GetPackageBytes() uint64 {
+	if x != nil {
+		return x.PackageBytes
+	}
+	return 0
+}
+
+func (x *UsageReport) GetBytesFromPeers() uint64 {
+	if x != nil {
+		return x.BytesFromPeers
+	}
+	return 0
+}
+
+func (x *UsageReport) GetBytesFromServers() uint64 {
+	if x != nil {
+		return x.BytesFromServers
+	}
+	return 0
+}
+
+func (x *UsageReport) GetBytesSavedWithDeltas() uint64 {
+	if x != nil {
+		return x.BytesSavedWithDeltas
+	}
+	return 0
+}
+
+func (x *UsageReport) GetBytesByServer() map[uint32]uint64 {
+	if x != nil {
+		return x.BytesByServer
+	}
+	return nil
+}
+
+func (x *UsageReport) GetWaitBuckets() []uint32 {
+	if x != nil {
+		return x.WaitBuckets
+	}
+	return nil
+}
+
+// UsageQuery is the origin's frame in the usage protocol. The tracker answers each one without is_saved.
+type UsageQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The reports of the previous answer are durable.
+	IsSaved bool `protobuf:"varint,1,opt,name=is_saved,json=isSaved,proto3" json:"is_saved,omitempty"`
+	// The seed of each source_hash.
+	SourceSalt uint64 `protobuf:"fixed64,2,opt,name=source_salt,json=sourceSalt,proto3" json:"source_salt,omitempty"`
+	// If not empty, the tracker answers only with holder_counts.
+	SurveyedGroups []*HolderQuery `protobuf:"bytes,3,rep,name=surveyed_groups,json=surveyedGroups,proto3" json:"surveyed_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UsageQuery) Reset() {
+	*x = UsageQuery{}
+	mi := &file_trackerpb_tracker_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageQuery) ProtoMessage() {}
+
+func (x *UsageQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_trackerpb_tracker_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageQuery.ProtoReflect.Descriptor instead.
+func (*UsageQuery) Descriptor() ([]byte, []int) {
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *UsageQuery) GetIsSaved() bool {
+	if x != nil {
+		return x.IsSaved
+	}
+	return false
+}
+
+func (x *UsageQuery) GetSourceSalt() uint64 {
+	if x != nil {
+		return x.SourceSalt
+	}
+	return 0
+}
+
+func (x *UsageQuery) GetSurveyedGroups() []*HolderQuery {
+	if x != nil {
+		return x.SurveyedGroups
+	}
+	return nil
+}
+
+// UsageAnswer is a tracker's frame in the usage protocol. Its counts omit servers.
+type UsageAnswer struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	PeersByGeneration map[uint64]uint32      `protobuf:"bytes,1,rep,name=peers_by_generation,json=peersByGeneration,proto3" json:"peers_by_generation,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The number of peers in each upload bucket. Peers without a UsageProfile are in none.
+	UploadCounts []uint32              `protobuf:"varint,2,rep,packed,name=upload_counts,json=uploadCounts,proto3" json:"upload_counts,omitempty"`
+	Reports      []*RelayedUsageReport `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
+	// For each surveyed group, the number of peers that store any of its keys.
+	HolderCounts []uint32 `protobuf:"varint,4,rep,packed,name=holder_counts,json=holderCounts,proto3" json:"holder_counts,omitempty"`
+	// holder_counts is scaled from a sample of the peers.
+	IsEstimate    bool `protobuf:"varint,5,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageAnswer) Reset() {
+	*x = UsageAnswer{}
+	mi := &file_trackerpb_tracker_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageAnswer) ProtoMessage() {}
+
+func (x *UsageAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_trackerpb_tracker_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageAnswer.ProtoReflect.Descriptor instead.
+func (*UsageAnswer) Descriptor() ([]byte, []int) {
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *UsageAnswer) GetPeersByGeneration() map[uint64]uint32 {
+	if x != nil {
+		return x.PeersByGeneration
+	}
+	return nil
+}
+
+func (x *UsageAnswer) GetUploadCounts() []uint32 {
+	if x != nil {
+		return x.UploadCounts
+	}
+	return nil
+}
+
+func (x *UsageAnswer) GetReports() []*RelayedUsageReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *UsageAnswer) GetHolderCounts() []uint32 {
+	if x != nil {
+		return x.HolderCounts
+	}
+	return nil
+}
+
+func (x *UsageAnswer) GetIsEstimate() bool {
+	if x != nil {
+		return x.IsEstimate
+	}
+	return false
+}
+
+type RelayedUsageReport struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Report *UsageReport           `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	// A 24-bit hash of the sender's address group, and the number of connected peers in that group.
+	SourceHash      uint32 `protobuf:"varint,2,opt,name=source_hash,json=sourceHash,proto3" json:"source_hash,omitempty"`
+	SourcePeerCount uint32 `protobuf:"varint,3,opt,name=source_peer_count,json=sourcePeerCount,proto3" json:"source_peer_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RelayedUsageReport) Reset() {
+	*x = RelayedUsageReport{}
+	mi := &file_trackerpb_tracker_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedUsageReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedUsageReport) ProtoMessage() {}
+
+func (x *RelayedUsageReport) ProtoReflect() protoreflect.Message {
+	mi := &file_trackerpb_tracker_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedUsageReport.ProtoReflect.Descriptor instead.
+func (*RelayedUsageReport) Descriptor() ([]byte, []int) {
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RelayedUsageReport) GetReport() *UsageReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *RelayedUsageReport) GetSourceHash() uint32 {
+	if x != nil {
+		return x.SourceHash
+	}
+	return 0
+}
+
+func (x *RelayedUsageReport) GetSourcePeerCount() uint32 {
+	if x != nil {
+		return x.SourcePeerCount
+	}
+	return 0
+}
+
 var File_trackerpb_tracker_proto protoreflect.FileDescriptor
 
 const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
-	"\x17trackerpb/tracker.proto\x12\x10pkgswarm.tracker\"\xad\x05\n" +
+	"\x17trackerpb/tracker.proto\x12\x10pkgswarm.tracker\"\xb4\x06\n" +
 	"\rClientMessage\x123\n" +
 	"\aprofile\x18\x01 \x01(\v2\x19.pkgswarm.tracker.ProfileR\aprofile\x120\n" +
 	"\x06report\x18\x02 \x01(\v2\x18.pkgswarm.tracker.ReportR\x06report\x12!\n" +
@@ -1392,7 +1825,9 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\rpunch_outcome\x18\r \x01(\rR\fpunchOutcome\x12=\n" +
 	"\vwait_report\x18\f \x01(\v2\x1c.pkgswarm.tracker.WaitReportR\n" +
 	"waitReport\x12J\n" +
-	"\x10late_delta_query\x18( \x01(\v2 .pkgswarm.tracker.LateDeltaQueryR\x0elateDeltaQuery\x12#\n" +
+	"\x10late_delta_query\x18( \x01(\v2 .pkgswarm.tracker.LateDeltaQueryR\x0elateDeltaQuery\x12C\n" +
+	"\rusage_profile\x18) \x01(\v2\x1e.pkgswarm.tracker.UsageProfileR\fusageProfile\x12@\n" +
+	"\fusage_report\x18* \x01(\v2\x1d.pkgswarm.tracker.UsageReportR\vusageReport\x12#\n" +
 	"\ris_background\x18\v \x01(\bR\fisBackground\"b\n" +
 	"\n" +
 	"WaitReport\x12\x1d\n" +
@@ -1436,7 +1871,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x11downloader_counts\x18\x03 \x03(\rR\x10downloaderCounts\x12\x1f\n" +
 	"\vlease_bytes\x18\x04 \x03(\x04R\n" +
 	"leaseBytes\x12%\n" +
-	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\xd0\x04\n" +
+	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\x95\x05\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\fR\x04self\x12\x1a\n" +
@@ -1456,7 +1891,8 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"spareGrant\x12)\n" +
 	"\x10protocol_version\x18\x1e \x01(\rR\x0fprotocolVersion\x12=\n" +
 	"\vlate_deltas\x18( \x01(\v2\x1c.pkgswarm.tracker.LateDeltasR\n" +
-	"lateDeltas\"\xc8\x03\n" +
+	"lateDeltas\x12C\n" +
+	"\rusage_receipt\x18) \x01(\v2\x1e.pkgswarm.tracker.UsageReceiptR\fusageReceipt\"\xc8\x03\n" +
 	"\vLinkMessage\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12C\n" +
 	"\vdescription\x18\x02 \x01(\v2!.pkgswarm.tracker.PeerDescriptionR\vdescription\x12?\n" +
@@ -1507,7 +1943,46 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\rwaiter_counts\x18\x02 \x03(\v23.pkgswarm.tracker.LateDeltaDemand.WaiterCountsEntryR\fwaiterCounts\x1a?\n" +
 	"\x11WaiterCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B)Z'pkgswarm/internal/format/wire/trackerpbb\x06proto3"
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"P\n" +
+	"\fUsageProfile\x12#\n" +
+	"\rupload_bucket\x18\x01 \x01(\rR\fuploadBucket\x12\x1b\n" +
+	"\tis_server\x18\x02 \x01(\bR\bisServer\"G\n" +
+	"\fUsageReceipt\x12\x1f\n" +
+	"\vreporter_id\x18\x01 \x01(\x06R\n" +
+	"reporterId\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\"\xba\x03\n" +
+	"\vUsageReport\x128\n" +
+	"\areceipt\x18\x01 \x01(\v2\x1e.pkgswarm.tracker.UsageReceiptR\areceipt\x12#\n" +
+	"\rpackage_bytes\x18\x02 \x01(\x04R\fpackageBytes\x12(\n" +
+	"\x10bytes_from_peers\x18\x03 \x01(\x04R\x0ebytesFromPeers\x12,\n" +
+	"\x12bytes_from_servers\x18\x04 \x01(\x04R\x10bytesFromServers\x125\n" +
+	"\x17bytes_saved_with_deltas\x18\x05 \x01(\x04R\x14bytesSavedWithDeltas\x12X\n" +
+	"\x0fbytes_by_server\x18\x06 \x03(\v20.pkgswarm.tracker.UsageReport.BytesByServerEntryR\rbytesByServer\x12!\n" +
+	"\fwait_buckets\x18\a \x03(\rR\vwaitBuckets\x1a@\n" +
+	"\x12BytesByServerEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\aR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x90\x01\n" +
+	"\n" +
+	"UsageQuery\x12\x19\n" +
+	"\bis_saved\x18\x01 \x01(\bR\aisSaved\x12\x1f\n" +
+	"\vsource_salt\x18\x02 \x01(\x06R\n" +
+	"sourceSalt\x12F\n" +
+	"\x0fsurveyed_groups\x18\x03 \x03(\v2\x1d.pkgswarm.tracker.HolderQueryR\x0esurveyedGroups\"\xe4\x02\n" +
+	"\vUsageAnswer\x12d\n" +
+	"\x13peers_by_generation\x18\x01 \x03(\v24.pkgswarm.tracker.UsageAnswer.PeersByGenerationEntryR\x11peersByGeneration\x12#\n" +
+	"\rupload_counts\x18\x02 \x03(\rR\fuploadCounts\x12>\n" +
+	"\areports\x18\x03 \x03(\v2$.pkgswarm.tracker.RelayedUsageReportR\areports\x12#\n" +
+	"\rholder_counts\x18\x04 \x03(\rR\fholderCounts\x12\x1f\n" +
+	"\vis_estimate\x18\x05 \x01(\bR\n" +
+	"isEstimate\x1aD\n" +
+	"\x16PeersByGenerationEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x98\x01\n" +
+	"\x12RelayedUsageReport\x125\n" +
+	"\x06report\x18\x01 \x01(\v2\x1d.pkgswarm.tracker.UsageReportR\x06report\x12\x1f\n" +
+	"\vsource_hash\x18\x02 \x01(\rR\n" +
+	"sourceHash\x12*\n" +
+	"\x11source_peer_count\x18\x03 \x01(\rR\x0fsourcePeerCountB)Z'pkgswarm/internal/format/wire/trackerpbb\x06proto3"
 
 var (
 	file_trackerpb_tracker_proto_rawDescOnce sync.Once
@@ -1521,28 +1996,36 @@ func file_trackerpb_tracker_proto_rawDescGZIP() []byte {
 	return file_trackerpb_tracker_proto_rawDescData
 }
 
-var file_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_trackerpb_tracker_proto_goTypes = []any{
-	(*ClientMessage)(nil),   // 0: pkgswarm.tracker.ClientMessage
-	(*WaitReport)(nil),      // 1: pkgswarm.tracker.WaitReport
-	(*SpareGrant)(nil),      // 2: pkgswarm.tracker.SpareGrant
-	(*DownloadedBytes)(nil), // 3: pkgswarm.tracker.DownloadedBytes
-	(*Profile)(nil),         // 4: pkgswarm.tracker.Profile
-	(*Report)(nil),          // 5: pkgswarm.tracker.Report
-	(*Requests)(nil),        // 6: pkgswarm.tracker.Requests
-	(*FileReplies)(nil),     // 7: pkgswarm.tracker.FileReplies
-	(*ServerMessage)(nil),   // 8: pkgswarm.tracker.ServerMessage
-	(*LinkMessage)(nil),     // 9: pkgswarm.tracker.LinkMessage
-	(*PeerDescription)(nil), // 10: pkgswarm.tracker.PeerDescription
-	(*Memberships)(nil),     // 11: pkgswarm.tracker.Memberships
-	(*Statistics)(nil),      // 12: pkgswarm.tracker.Statistics
-	(*HolderQuery)(nil),     // 13: pkgswarm.tracker.HolderQuery
-	(*LateDeltaQuery)(nil),  // 14: pkgswarm.tracker.LateDeltaQuery
-	(*LateDeltas)(nil),      // 15: pkgswarm.tracker.LateDeltas
-	(*LateDeltaDemand)(nil), // 16: pkgswarm.tracker.LateDeltaDemand
-	nil,                     // 17: pkgswarm.tracker.Statistics.PeersByGenerationEntry
-	nil,                     // 18: pkgswarm.tracker.Statistics.HoldersByKeyEntry
-	nil,                     // 19: pkgswarm.tracker.LateDeltaDemand.WaiterCountsEntry
+	(*ClientMessage)(nil),      // 0: pkgswarm.tracker.ClientMessage
+	(*WaitReport)(nil),         // 1: pkgswarm.tracker.WaitReport
+	(*SpareGrant)(nil),         // 2: pkgswarm.tracker.SpareGrant
+	(*DownloadedBytes)(nil),    // 3: pkgswarm.tracker.DownloadedBytes
+	(*Profile)(nil),            // 4: pkgswarm.tracker.Profile
+	(*Report)(nil),             // 5: pkgswarm.tracker.Report
+	(*Requests)(nil),           // 6: pkgswarm.tracker.Requests
+	(*FileReplies)(nil),        // 7: pkgswarm.tracker.FileReplies
+	(*ServerMessage)(nil),      // 8: pkgswarm.tracker.ServerMessage
+	(*LinkMessage)(nil),        // 9: pkgswarm.tracker.LinkMessage
+	(*PeerDescription)(nil),    // 10: pkgswarm.tracker.PeerDescription
+	(*Memberships)(nil),        // 11: pkgswarm.tracker.Memberships
+	(*Statistics)(nil),         // 12: pkgswarm.tracker.Statistics
+	(*HolderQuery)(nil),        // 13: pkgswarm.tracker.HolderQuery
+	(*LateDeltaQuery)(nil),     // 14: pkgswarm.tracker.LateDeltaQuery
+	(*LateDeltas)(nil),         // 15: pkgswarm.tracker.LateDeltas
+	(*LateDeltaDemand)(nil),    // 16: pkgswarm.tracker.LateDeltaDemand
+	(*UsageProfile)(nil),       // 17: pkgswarm.tracker.UsageProfile
+	(*UsageReceipt)(nil),       // 18: pkgswarm.tracker.UsageReceipt
+	(*UsageReport)(nil),        // 19: pkgswarm.tracker.UsageReport
+	(*UsageQuery)(nil),         // 20: pkgswarm.tracker.UsageQuery
+	(*UsageAnswer)(nil),        // 21: pkgswarm.tracker.UsageAnswer
+	(*RelayedUsageReport)(nil), // 22: pkgswarm.tracker.RelayedUsageReport
+	nil,                        // 23: pkgswarm.tracker.Statistics.PeersByGenerationEntry
+	nil,                        // 24: pkgswarm.tracker.Statistics.HoldersByKeyEntry
+	nil,                        // 25: pkgswarm.tracker.LateDeltaDemand.WaiterCountsEntry
+	nil,                        // 26: pkgswarm.tracker.UsageReport.BytesByServerEntry
+	nil,                        // 27: pkgswarm.tracker.UsageAnswer.PeersByGenerationEntry
 }
 var file_trackerpb_tracker_proto_depIdxs = []int32{
 	4,  // 0: pkgswarm.tracker.ClientMessage.profile:type_name -> pkgswarm.tracker.Profile
@@ -1551,21 +2034,30 @@ var file_trackerpb_tracker_proto_depIdxs = []int32{
 	3,  // 3: pkgswarm.tracker.ClientMessage.downloaded_bytes:type_name -> pkgswarm.tracker.DownloadedBytes
 	1,  // 4: pkgswarm.tracker.ClientMessage.wait_report:type_name -> pkgswarm.tracker.WaitReport
 	14, // 5: pkgswarm.tracker.ClientMessage.late_delta_query:type_name -> pkgswarm.tracker.LateDeltaQuery
-	7,  // 6: pkgswarm.tracker.ServerMessage.files:type_name -> pkgswarm.tracker.FileReplies
-	2,  // 7: pkgswarm.tracker.ServerMessage.spare_grant:type_name -> pkgswarm.tracker.SpareGrant
-	15, // 8: pkgswarm.tracker.ServerMessage.late_deltas:type_name -> pkgswarm.tracker.LateDeltas
-	10, // 9: pkgswarm.tracker.LinkMessage.description:type_name -> pkgswarm.tracker.PeerDescription
-	11, // 10: pkgswarm.tracker.LinkMessage.memberships:type_name -> pkgswarm.tracker.Memberships
-	6,  // 11: pkgswarm.tracker.LinkMessage.queries:type_name -> pkgswarm.tracker.Requests
-	11, // 12: pkgswarm.tracker.LinkMessage.decisions:type_name -> pkgswarm.tracker.Memberships
-	17, // 13: pkgswarm.tracker.Statistics.peers_by_generation:type_name -> pkgswarm.tracker.Statistics.PeersByGenerationEntry
-	18, // 14: pkgswarm.tracker.Statistics.holders_by_key:type_name -> pkgswarm.tracker.Statistics.HoldersByKeyEntry
-	19, // 15: pkgswarm.tracker.LateDeltaDemand.waiter_counts:type_name -> pkgswarm.tracker.LateDeltaDemand.WaiterCountsEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	17, // 6: pkgswarm.tracker.ClientMessage.usage_profile:type_name -> pkgswarm.tracker.UsageProfile
+	19, // 7: pkgswarm.tracker.ClientMessage.usage_report:type_name -> pkgswarm.tracker.UsageReport
+	7,  // 8: pkgswarm.tracker.ServerMessage.files:type_name -> pkgswarm.tracker.FileReplies
+	2,  // 9: pkgswarm.tracker.ServerMessage.spare_grant:type_name -> pkgswarm.tracker.SpareGrant
+	15, // 10: pkgswarm.tracker.ServerMessage.late_deltas:type_name -> pkgswarm.tracker.LateDeltas
+	18, // 11: pkgswarm.tracker.ServerMessage.usage_receipt:type_name -> pkgswarm.tracker.UsageReceipt
+	10, // 12: pkgswarm.tracker.LinkMessage.description:type_name -> pkgswarm.tracker.PeerDescription
+	11, // 13: pkgswarm.tracker.LinkMessage.memberships:type_name -> pkgswarm.tracker.Memberships
+	6,  // 14: pkgswarm.tracker.LinkMessage.queries:type_name -> pkgswarm.tracker.Requests
+	11, // 15: pkgswarm.tracker.LinkMessage.decisions:type_name -> pkgswarm.tracker.Memberships
+	23, // 16: pkgswarm.tracker.Statistics.peers_by_generation:type_name -> pkgswarm.tracker.Statistics.PeersByGenerationEntry
+	24, // 17: pkgswarm.tracker.Statistics.holders_by_key:type_name -> pkgswarm.tracker.Statistics.HoldersByKeyEntry
+	25, // 18: pkgswarm.tracker.LateDeltaDemand.waiter_counts:type_name -> pkgswarm.tracker.LateDeltaDemand.WaiterCountsEntry
+	18, // 19: pkgswarm.tracker.UsageReport.receipt:type_name -> pkgswarm.tracker.UsageReceipt
+	26, // 20: pkgswarm.tracker.UsageReport.bytes_by_server:type_name -> pkgswarm.tracker.UsageReport.BytesByServerEntry
+	13, // 21: pkgswarm.tracker.UsageQuery.surveyed_groups:type_name -> pkgswarm.tracker.HolderQuery
+	27, // 22: pkgswarm.tracker.UsageAnswer.peers_by_generation:type_name -> pkgswarm.tracker.UsageAnswer.PeersByGenerationEntry
+	22, // 23: pkgswarm.tracker.UsageAnswer.reports:type_name -> pkgswarm.tracker.RelayedUsageReport
+	19, // 24: pkgswarm.tracker.RelayedUsageReport.report:type_name -> pkgswarm.tracker.UsageReport
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_trackerpb_tracker_proto_init() }
@@ -1579,7 +2071,7 @@ func file_trackerpb_tracker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_trackerpb_tracker_proto_rawDesc), len(file_trackerpb_tracker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
