@@ -29,6 +29,7 @@ The last column names what a later entry replaces.
 | [neighbor-selection](neighbor-selection.md) | Neighbor count, choice by uplink, and idle sessions | |
 | [upload-rate-control](upload-rate-control.md) | Pacing an uplink of unknown rate | |
 | [admission](admission.md) | Overload of a gateway and of the origin, and polls without a tracker | |
+| [fast-links](fast-links.md) | Which hash passes remain, and their overlap with the transfer | |
 | [large-file-start](large-file-start.md) | The pacer at the start of one large transfer | |
 | [lan-locality](lan-locality.md) | One copy for each LAN | |
 | [trade-offs-on-real-processes](trade-offs-on-real-processes.md) | The simulator's choices, repeated with real daemons | Priority, relay and supplement constants: [scheduler-ablation](scheduler-ablation.md) |

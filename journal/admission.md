@@ -41,9 +41,15 @@ Pings are instead limited to 50 a second after a burst of 16, and each answers a
 | Before | 14,890 | 0.04; 0.08 s, as most clients were closed | 5.6 s |
 | Shared pings, 4,096 connections | 0 | 0.43; 0.69 s | 0.48 s |
 | + unknown paths paced at 5,000 a second | 0 | 0.18; 0.35 s | 1.0 s |
+| + queues instead of channels of 1,024 pointers | 0 | 0.40 to 0.48; 0.51 to 0.73 s | 1.0 s |
+| + heap growth of 8 times the used stacks | 0 | 0.17; 0.27 to 0.35 s | 1.0 s |
 
 The second row's profile was flat, at about 150 µs for a request. The package waited in the runtime's queue behind 5,000 runnable
 goroutines, at each of its steps. With pacing it waits only behind their parsing and first lookup.
+
+On an idle host the third row took 0.21 to 0.26 s, and at most 0.36 to 0.62 s. `GOGC=200` halved that, and the largest item was the scan of empty
+channel buffers. Removing them alone made it worse: a peer's heap may grow by only a quarter, so the smaller heap was collected more often, each time
+with 10,000 stacks. The growth now follows the stacks.
 
 ## Retry times and polls
 
@@ -53,3 +59,7 @@ A fixed `Retry-After: 1` brings N refused clients back at N a second. Each refus
 Without a tracker, the poll interval grows by one for each 2,000 peers, up to the factor of 20 that applies with a tracker. So an outage
 adds no polls from 38,000 peers on. A confirmation asks the origin and two other servers, and the rest only if the origin does not confirm.
 With the origin down too, every server is asked: any of them may have the newest withdrawal.
+
+Without a tracker, a prefetch used the mirrors after 2 to 4 s, so an outage after a publish sent 200,000 whole upgrades to them. It now waits
+0.5 to 1 ms longer for each peer of the swarm, at most 3 minutes. That outlasts a restart of the trackers. A waiting client is not delayed (P7),
+so the mirrors get at most the load of stock apt. These three rules are checked in unit tests only: no run with real processes has 2,000 peers.
