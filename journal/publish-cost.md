@@ -51,4 +51,37 @@ For 300,000 files, the two scans need 1.2 million `lstat` calls, which took 5.1 
 compressed copy of `Packages` (8.0 s), imports (4.3 s), the index's snapshot (3.1 s), Go's collector (2.4 s), the delta inventory (1.9 s) and
 parsing (1.7 s). A 2% change rewrites that `Packages` whole, so going further needs an index format in parts.
 
-**Deltas** still delay a publish for up to 60 s. Without that wait, and before peers can wait for late deltas, a storm would download whole packages.
+## A second attempt at the copy
+
+A publish no longer waits for [its deltas](late-deltas.md). In a publish of 1.8 GB, the import took 0.6 s and the copy to the replicas 4.9 s, so this attempt was about the copy.
+
+`publish-time --packages 1200 --size 1800MB --updates 1`, whose first publish has the files of one 2% change and no large index. Idle 32 cores, three alternating runs, each row with those above it:
+
+| Change | First package, s | Origin's processor s |
+|---|---|---|
+| Before | 4.78, 4.79, 4.63 | 17.3, 18.6, 16.8 |
+| 8. A request body of known length, and one system call for each 256 KiB; reading a large file while it is hashed | 4.96, 4.82, 4.62 | 15.3, 16.6, 15.4 |
+| 9. Committing and copying each 64 MiB while the rest is imported | 4.64, 4.49, 4.26 | 15.6, 16.9, 15.4 |
+| 10. A CRC-32C instead of SHA-256 after the sync of a file that was hashed as it was written | 4.04, 4.04, 3.73 | 14.8, 16.1, 14.8 |
+
+Larger chunks alone had gained nothing, because TLS still made one system call for each 16 KiB record. Change 9 can save only the import's time, which is short for sparse files.
+The first version of change 10 also applied the checksum to hard links, which have none, and so never restored a quarantined file. A unit test found that.
+
+The whole archive with all changes, in one run on the idle machine:
+
+| Change, GB | Read / change (target 3) | Processor s (10) | First package, s | Its limit, s |
+|---|---|---|---|---|
+| 1.4 | 3.5 | 27.0 | 7.7 | 3.4 |
+| 2.9 | 3.2 | 30.3 | 7.1 | 4.3 |
+| 1.3 | 3.5 | 20.0 | 4.6 | 3.5 |
+
+**The targets are still missed.**
+
+- **Processor time.** The origin needs 8 s for each GB, twice the roofline above. A third is SHA-256 and a third system calls, which on loopback include the receivers' TCP.
+  The rest of a publish of 60,000 files is about 9 s under load: 1.8 s to compress `Packages`, 1.3 s for the scans, 0.9 s for patches, and many smaller items. That alone nearly spends the 10 s.
+- **Time.** The wrong guess was that the origin's sending set the rate. Every stream ran at about 55 MB/s whatever its size, and each replica at 450 MB/s. The test bed gives
+  a replica two cores, like every peer, while the reference copy uses 32. That explains why only the changes that spare the replica work, or start it earlier, shortened the time.
+  Replicas with more cores were not measured.
+
+What remains is to send the replicas the piece hashes, so that they compute one hash instead of two, and to skip the origin's verification of pieces that a replica verifies anyway.
+The second contradicts P1 as it is worded.
