@@ -13,6 +13,8 @@ import (
 const (
 	// extraBlobCount blobs are offered beyond the credit, in case the receiver has obtained the first ones elsewhere.
 	extraBlobCount = 3
+	// An origin with an empty queue is idle if less than maxIdleAcceptance of its credit is accepted.
+	maxIdleAcceptance = 0.7
 )
 
 // pendingOffer is an offer that awaits its answer.
@@ -106,6 +108,7 @@ func (s *Scheduler) sendOffer(n *neighbor, offer pendingOffer, blobs []*sessionp
 	message := s.prepareMessage(n)
 	message.Offers = append(message.Offers, &sessionpb.Offer{
 		Credit: uint32(creditKiB), Blobs: blobs, Timestamp: pacer.EncodeTimestamp(s.now),
+		Idle: s.IsOrigin && u.queuedBytes == 0 && u.acceptance < maxIdleAcceptance,
 	})
 }
 

@@ -96,7 +96,7 @@ func (s *Scheduler) wouldOutlastSwarm(d *download) bool {
 }
 
 // admitOriginPiece reports whether to accept a piece on the origin session.
-func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int) bool {
+func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int, isOriginIdle bool) bool {
 	if d.lease.supplementBytes > 0 {
 		d.lease.supplementBytes -= int64(d.PieceSize())
 		return true
@@ -104,7 +104,9 @@ func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int) bool {
 	if s.shouldDeclineFirstCopies(d) {
 		return false
 	}
-	return d.needsOriginResend() || s.admitFirstCopy(d, pieceIndex)
+	// A few downloaders forward slowly, and a piece that has not left the origin is lost with it.
+	return d.needsOriginResend() || s.admitFirstCopy(d, pieceIndex) ||
+		(isOriginIdle && !d.relay.active && !d.isCommon())
 }
 
 // needsOriginResend reports whether d takes every piece from the origin, even without a lease.

@@ -554,7 +554,9 @@ type Offer struct {
 	// In the order of the sender's preference.
 	Blobs []*OfferedBlob `protobuf:"bytes,2,rep,name=blobs,proto3" json:"blobs,omitempty"`
 	// The sender's clock in milliseconds, modulo 2^14.
-	Timestamp     uint32 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint32 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// From the origin: nobody else takes its capacity, so the receiver need not leave first copies to faster uplinks.
+	Idle          bool `protobuf:"varint,4,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +610,13 @@ func (x *Offer) GetTimestamp() uint32 {
 		return x.Timestamp
 	}
 	return 0
+}
+
+func (x *Offer) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
 }
 
 type OfferedBlob struct {
@@ -890,11 +899,12 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"background\x12:\n" +
 	"\n" +
-	"local_role\x18\x0e \x01(\x0e2\x1b.pkgswarm.session.LocalRoleR\tlocalRoleJ\x04\b\x03\x10\x04\"r\n" +
+	"local_role\x18\x0e \x01(\x0e2\x1b.pkgswarm.session.LocalRoleR\tlocalRoleJ\x04\b\x03\x10\x04\"\x86\x01\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06credit\x18\x01 \x01(\rR\x06credit\x123\n" +
 	"\x05blobs\x18\x02 \x03(\v2\x1d.pkgswarm.session.OfferedBlobR\x05blobs\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\rR\ttimestamp\"S\n" +
+	"\ttimestamp\x18\x03 \x01(\rR\ttimestamp\x12\x12\n" +
+	"\x04idle\x18\x04 \x01(\bR\x04idle\"S\n" +
 	"\vOfferedBlob\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x122\n" +
 	"\x06pieces\x18\x02 \x01(\v2\x1a.pkgswarm.session.PieceSetR\x06pieces\"y\n" +
