@@ -23,7 +23,8 @@ const (
 	tagMask = 1<<tagBits - 1
 	// A link has the distance to the previous key with the same hash, minus 1 and at most linkDistanceMask, and
 	// collisionFlag if their tags differ.
-	linkSize         = 3
+	linkBits         = maxWindowBits + 1
+	linkPairSize     = 2 * linkBits / 8
 	collisionFlag    = 1 << maxWindowBits
 	linkDistanceMask = collisionFlag - 1
 
@@ -53,9 +54,11 @@ type finder struct {
 	nearLinks [lookaheadSize][2]uint16
 
 	heads [2][]uint32
-	// links is a ring buffer with one link per position and table, and a spare byte. linkMask selects a position in it.
-	links    []byte
-	linkMask int
+	// recentLinks has the links around a search. links is a ring buffer of the whole window, which has the two links of
+	// a position in linkPairSize bytes, and spare bytes at its end. linkMask selects a position in it.
+	recentLinks [2][lookaheadSize]uint32
+	links       []byte
+	linkMask    int
 
 	// hashes and nearHashes belong to the next batch, whose heads are being prefetched.
 	hashes     [2][batchSize]uint32
@@ -72,7 +75,7 @@ func countHeads(table, windowBits int) int { return 1 << (windowBits - 3 + 2*tab
 
 func (f *finder) allocate(memory *arena.Arena, maxBlockSize int) {
 	windowBits := countWindowBits(maxBlockSize)
-	f.links = arena.Allocate[byte](memory, 2*linkSize<<windowBits+1)
+	f.links = arena.Allocate[byte](memory, linkPairSize<<windowBits+8)
 	for table := range f.heads {
 		f.heads[table] = arena.Allocate[uint32](memory, countHeads(table, windowBits))
 	}
@@ -133,29 +136,36 @@ func (f *finder) insertBatch() {
 		nearLinks[index][0], nearLinks[index][1] = *head2, *head3
 		*head2, *head3 = uint16(start+index), uint16(start+index)
 	}
-	plain, shortHeads, longHeads := f.plain, f.heads[shortTable], f.heads[longTable]
-	links := (*[2 * linkSize * batchSize]byte)(f.links[start&f.linkMask*2*linkSize:])
-	for index := range batchSize {
-		position := uint32(start + index)
-		shortLink, shortSource := insertKey(shortHeads, f.hashes[shortTable][index], position)
-		longLink, longSource := insertKey(longHeads, f.hashes[longTable][index], position)
-		binary.LittleEndian.PutUint32(links[2*linkSize*index:], shortLink|longLink<<24)
-		binary.LittleEndian.PutUint16(links[2*linkSize*index+4:], uint16(longLink>>8))
-		f.addresses[2*index], f.addresses[2*index+1] = arena.Locate(plain, shortSource), arena.Locate(plain, longSource)
+	for table, heads := range &f.heads {
+		f.insertKeys(heads, &f.hashes[table], (*[batchSize]uint32)(f.recentLinks[table][start%lookaheadSize:]), start)
 	}
-	arena.Prefetch(f.addresses[:2*batchSize])
+	shortLinks := (*[batchSize]uint32)(f.recentLinks[shortTable][start%lookaheadSize:])
+	longLinks := (*[batchSize]uint32)(f.recentLinks[longTable][start%lookaheadSize:])
+	// The last store damages the oldest link of the ring, which is outside the window.
+	links := (*[linkPairSize*batchSize + 8]byte)(f.links[start&f.linkMask*linkPairSize:])
+	for index, link := range shortLinks {
+		pair := uint64(link) | uint64(longLinks[index])<<linkBits
+		binary.LittleEndian.PutUint64(links[linkPairSize*index:], pair)
+	}
 	f.hashBatch(f.insertedCount)
 }
 
-// insertKey makes position the head of hash. It returns the link, and the position that a search will read.
-func insertKey(heads []uint32, hash, position uint32) (link, source uint32) {
-	head := &heads[hash>>tagBits]
-	previous := *head
-	*head = (position+1)<<tagBits | hash&tagMask
-	// collisionMask is all ones if the tags differ. No search reads the source of a collision.
-	collisionMask := uint32(-int32((previous^hash)&tagMask) >> 31)
-	distance := position - previous>>tagBits
-	return min(distance, linkDistanceMask) | collisionMask&collisionFlag, position - distance&^collisionMask
+// insertKeys makes the positions from start on the heads of hashes, and sets their links.
+func (f *finder) insertKeys(heads []uint32, hashes, links *[batchSize]uint32, start int) {
+	plain, entry := f.plain, uint32(start)<<tagBits
+	for index, hash := range hashes {
+		head, tag := &heads[hash>>tagBits], hash&tagMask
+		previous := *head ^ tag
+		distance := (entry - previous&^tagMask) >> tagBits
+		entry += 1 << tagBits
+		*head = entry | tag
+		link := min(distance, linkDistanceMask)
+		if previous&tagMask != 0 {
+			link, previous = link|collisionFlag, entry // No search reads the source of a collision.
+		}
+		links[index], f.addresses[index] = link, arena.Locate(plain, previous>>tagBits)
+	}
+	arena.Prefetch(f.addresses[:batchSize])
 }
 
 func (f *finder) insertAhead(position int) {
@@ -164,10 +174,15 @@ func (f *finder) insertAhead(position int) {
 	}
 }
 
-// loadLink returns a link in the lowest three bytes.
+// loadLink returns the link of a position near the search.
 func (f *finder) loadLink(table, position int) uint32 {
-	offset := (position&f.linkMask*2 + table) * linkSize
-	return binary.LittleEndian.Uint32(f.links[offset : offset+4])
+	return f.recentLinks[table&1][position&(lookaheadSize-1)]
+}
+
+// followOldLink is followLink for any position in the window.
+func (f *finder) followOldLink(table, position int) int {
+	pair := binary.LittleEndian.Uint64(f.links[position&f.linkMask*linkPairSize:])
+	return position - 1 - int(pair>>(table&1*linkBits)&linkDistanceMask)
 }
 
 // followLink returns the previous position with the hash of the key at position, or one outside the window.
@@ -232,7 +247,7 @@ func (f *finder) findNearest(position, length int) uint32 {
 		if xz.CountCommonPrefix(f.plain[source:], data) == length {
 			return uint32(position - source)
 		}
-		source = f.followLink(table, source+offset) - offset
+		source = f.followOldLink(table, source+offset) - offset
 	}
 	return 0
 }
