@@ -99,7 +99,7 @@ func writeReport(table io.Writer, result report.Report) {
 			humanize.FtoaWithDigits(waits.P99, 2), english.Plural(int(waits.SampleCount), "wait", ""))
 	}
 	if uploads := result.DailyUploadBytes; uploads.SampleCount > 0 {
-		fmt.Fprintf(table, "Upload of a machine in a day\tmedian %s, p99 %s\n",
+		fmt.Fprintf(table, "Daily upload per machine\tmedian %s, p99 %s\n",
 			formatByteCount(int64(uploads.Median)), formatByteCount(int64(uploads.P99)))
 	}
 	if result.ExcludedBytes > 0 {

@@ -20,6 +20,20 @@ const (
 		"server_bytes_by_reason":{"index":9}}`
 	trackerStatus = `{"role":"tracker","generation":10,"peer_count":2000,` +
 		`"peers_by_generation":{"9":500,"10":1500},"announce_total":4}`
+	originStatus = `{"role":"origin","generation":10,"bytes_uploaded":5}`
+	originReport = `{"health":"warning","since":"2026-05-01T00:00:00Z","origin_url":"http://origin",
+		"findings":[{"check":"mirror","severity":"warning","message":"<b>message</b>","fix":"<b>fix</b>"}],
+		"package_bytes":9000,"bytes_from_peers":6000,"bytes_from_servers":1000,"bytes_saved_with_deltas":3000,
+		"server_bytes_by_url":{"http://m/<b>url</b>":700,"<b>former</b>":300},"offload":0.9,
+		"online_peer_count":2000,"reporting_peer_count":2000,
+		"wait_seconds":{"sample_count":5,"median":2,"p99":300},"daily_upload_bytes":{"sample_count":0},
+		"hours":[{"start":"2026-05-01T03:00:00Z","bytes_from_peers":6000,"bytes_from_servers":1000,
+			"bytes_saved_with_deltas":3000}],
+		"publishes":[{"generation":10,"time":"2026-05-01T03:00:00Z","added_bytes":5,"peer_count":1500,
+			"median_seconds":4,"p99_seconds":null}],
+		"trackers":[{"address":"<b>tracker</b>","peer_count":0,"error":"<b>error</b>"}],
+		"replicas":[{"address":"<b>replica</b>","complete":true}],
+		"mirrors":[{"url":"http://m/<b>url</b>","generation":9,"missing_publish_count":1,"lag_seconds":7200}]}`
 )
 
 // startHandler returns the handler of a daemon with a constant status.
@@ -29,6 +43,10 @@ func startHandler(t *testing.T, status string) http.Handler {
 	control.Handle(server, control.StatusMethod,
 		func(context.Context, control.Empty, control.ProgressFunc) (json.RawMessage, error) {
 			return json.RawMessage(status), nil
+		})
+	control.Handle(server, ReportMethod,
+		func(context.Context, ReportRequest, control.ProgressFunc) (json.RawMessage, error) {
+			return json.RawMessage(originReport), nil
 		})
 	go func() { result <- server.Serve(t.Context(), directory) }()
 	t.Cleanup(func() { <-result })
@@ -73,7 +91,10 @@ func TestMetricsFollowTheStatusFields(t *testing.T) {
 }
 
 func TestHandlerFailsWithoutDaemonAndHasNoProfiles(t *testing.T) {
-	for path, expected := range map[string]int{"/-/healthz": 503, "/-/metrics": 503, "/debug/pprof/": 404, "/-/": 200} {
+	for path, expected := range map[string]int{
+		"/-/healthz": 503, "/-/metrics": 503, "/-/report.json": 503, "/-/report.json?since=soon": 400,
+		"/debug/pprof/": 404, "/-/": 200,
+	} {
 		if actual := sendGet(NewHandler(t.TempDir()), path).Code; actual != expected {
 			t.Errorf("%s: expected status %d, actual %d", path, expected, actual)
 		}
@@ -89,6 +110,10 @@ func TestPageRendersChartsInChromium(t *testing.T) {
 			"<dt>Mirror bytes saved</dt><dd>3 MB</dd>", "--share: 75%", "--share: 25%", "<dt>On hold</dt><dd>yes</dd>",
 		},
 		trackerStatus: {"<dd>2,000</dd>", `<div class="bars"><span>10</span>`, "<span>1,500</span>"},
+		originStatus: {
+			"The swarm works, with warnings", "&lt;b&gt;message", "&lt;b&gt;url", "&lt;b&gt;former", "90.0%",
+			"median; p99 5 min", "offload 90.0%", "1,500 (75%)", "lags by 2 h, at generation 9", "<td>700 B</td>",
+		},
 	} {
 		server := httptest.NewServer(startHandler(t, status))
 		t.Cleanup(server.Close)
@@ -105,5 +130,8 @@ func TestPageRendersChartsInChromium(t *testing.T) {
 			t.Fatalf("chromium: %v", err)
 		}
 		expectSubstrings(t, string(document), expected)
+		if strings.Contains(string(document), "<b>") {
+			t.Errorf("expected other machines' text as text, actual an element in:\n%s", document)
+		}
 	}
 }

@@ -22,6 +22,8 @@ const (
 	OtherServers = "other"
 	// receiptRetention exceeds the time for which a peer repeats a report.
 	receiptRetention = usage.MaxRepetitionAge + 24*time.Hour
+	// maxFirstSpreadAge omits the spread of a publish whose beginning the account has not observed.
+	maxFirstSpreadAge = 10 * time.Minute
 	// maxReporterCount limits the memory of the receipts to about 150 MB.
 	maxReporterCount = 4 << 20
 )
@@ -260,7 +262,12 @@ func (a *Account) RecordSpreads(ages map[uint64]time.Duration, computeShare func
 		return !isListed
 	})
 	for generation, age := range ages {
-		spread, share, seconds := a.summary.Spreads[generation], computeShare(generation), max(int64(age.Seconds()), 0)
+		spread, isKnown := a.summary.Spreads[generation]
+		if !isKnown && age > maxFirstSpreadAge {
+			continue
+		}
+		a.unsaved.hasSummary = a.unsaved.hasSummary || !isKnown
+		share, seconds := computeShare(generation), max(int64(age.Seconds()), 0)
 		if spread.MedianSeconds == nil && share >= 0.5 {
 			spread.MedianSeconds, a.unsaved.hasSummary = &seconds, true
 		}

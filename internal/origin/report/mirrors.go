@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"time"
 
 	"pkgswarm/internal/daemon/control"
@@ -66,6 +67,9 @@ func (r *Reporter) evaluateInspection(inspection mirror.Inspection, currentGener
 	case errors.Is(inspection.Err, errSilent) || errors.Is(inspection.Err, context.DeadlineExceeded):
 		observation.requestErr = errSilent
 	case inspection.Err != nil:
+		if urlErr, repeatsURL := errors.AsType[*url.Error](inspection.Err); repeatsURL {
+			observation.requestErr = urlErr.Err
+		}
 	case inspection.State != nil:
 		state, err := r.config.Swarm.VerifyState(inspection.State)
 		if observation.generation = state.Version().Generation; err != nil {

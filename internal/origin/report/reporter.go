@@ -97,7 +97,6 @@ func (r *Reporter) Run(ctx context.Context) {
 				})
 			}
 		}
-		r.recordPeers()
 	}
 	tasks.Wait()
 	r.mutex.Lock()

@@ -107,7 +107,6 @@ func (r *Reporter) refreshTrackers(ctx context.Context) {
 		})
 	}
 	polls.Wait()
-	r.recordPeers()
 }
 
 // pollTracker counts the reports that wait at a tracker. The caller holds link.lock.
@@ -120,6 +119,7 @@ func (r *Reporter) pollTracker(ctx context.Context, link *trackerLink) {
 		return
 	}
 	r.setResult(link, result)
+	r.recordPeers()
 	if link.nextPollTime = (time.Time{}); link.conn == nil {
 		link.nextPollTime = time.Now().Add(failedPollInterval)
 	}

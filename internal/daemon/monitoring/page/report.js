@@ -55,10 +55,10 @@ function renderSummary(report) {
   renderDefinitions("#summary", [
     ["Offload", annotate(formatOffload(report.offload), "not sent by any server")],
     ...downloadParts.map(({ field, label }) => [label, formatBytes(report[field])]),
-    ["Online machines", annotate(formatCount(report.online_peer_count), `${formatCount(report.reporting_peer_count)} report figures`)],
+    ["Online machines", annotate(formatCount(report.online_peer_count), `${formatCount(report.reporting_peer_count)} of them send figures`)],
     ["Packages delivered", annotate(formatBytes(report.package_bytes), `to clients${excluded}`)],
     ["Wait for packages", describe(report.wait_seconds, formatSeconds)],
-    ["Upload of a machine in a day", describe(report.daily_upload_bytes, formatBytes)],
+    ["Daily upload per machine", describe(report.daily_upload_bytes, formatBytes)],
   ]);
 }
 
@@ -144,8 +144,8 @@ export async function refreshReport() {
   const response = await fetch(`report.json?since=${encodeURIComponent(period)}`);
   if (!response.ok) throw new Error(await response.text());
   const report = await response.json();
-  refreshTimeMs = performance.now();
   for (const element of document.querySelectorAll(".report")) element.hidden = false;
   for (const link of document.querySelectorAll("#periods a")) link.ariaCurrent = link.search === `?since=${period}` ? "page" : null;
   for (const render of [renderHealth, renderSummary, renderOffload, renderPublishes, renderServers]) render(report);
+  refreshTimeMs = performance.now();
 }
