@@ -104,6 +104,7 @@ The last column names what a later entry replaces.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [swarm-account](swarm-account.md) | Counting each peer's figures once, and limiting false ones | |
 | [publish-cost](publish-cost.md) | A publish that costs its change | |
 | [replicas](replicas.md) | When a replica counts | |
 | [countersigned-withdrawals](countersigned-withdrawals.md) | Withdrawals that outlive their signing key | |

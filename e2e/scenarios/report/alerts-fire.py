@@ -50,7 +50,7 @@ def check_promise():
         query_api = start_prometheus(cluster, configuration)
         cluster.initialize_swarm(mirror_urls=[] if IS_CONTROL else [f"http://{allocate_address()}"])
         targets = re.findall(r"127\.0\.0\.1:\d+", configuration)
-        for server, target in zip((cluster.origin, cluster.trackers[0]), targets, strict=True):
+        for server, target in zip((cluster.trackers[0], cluster.origin), targets, strict=True):
             server.arguments = (*server.arguments, "--metrics-listen", target)
         cluster.start_servers()
         generation = cluster.publish_suite([("hello", "1", 500_000)])
