@@ -43,7 +43,8 @@ func newReport(reporterID uint64, serial uint32, byteCount uint64) *trackerpb.Re
 		Receipt:      &trackerpb.UsageReceipt{ReporterId: reporterID, Serial: serial},
 		PackageBytes: byteCount, BytesFromPeers: byteCount, BytesFromServers: byteCount,
 		BytesSavedWithDeltas: byteCount,
-		BytesByServer:        map[uint32]uint64{usage.HashServerURL(mirrorURL): byteCount / 2}, WaitBuckets: []uint32{40},
+		BytesByServer:        map[uint32]uint64{usage.HashServerURL(mirrorURL): byteCount / 2},
+		WaitBuckets:          []uint32{40},
 	}}
 }
 
