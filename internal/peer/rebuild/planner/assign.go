@@ -48,8 +48,8 @@ func sumParts(unit []Part) (total Part) {
 
 // predictSeconds returns the time that a worker still needs for part. For an overdue part it grows with the delay,
 // so the network takes over from a worker that hangs.
-func (p *Planner) predictSeconds(part *Part, now time.Time) float64 {
-	seconds := p.slowdown * part.Cost.Seconds()
+func (p *Planner) predictSeconds(pkg *Package, part *Part, now time.Time) float64 {
+	seconds := p.getSpeed(pkg).slowdown * part.Cost.Seconds()
 	if part.State == Running {
 		return math.Abs(seconds - now.Sub(part.startTime).Seconds())
 	}
@@ -69,7 +69,7 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 	for pkg, part := range p.iterateParts {
 		part.isAssigned = false
 		if pkg.IsAwaited && part.State == Running {
-			current.idleTimes = append(current.idleTimes, p.predictSeconds(part, now))
+			current.idleTimes = append(current.idleTimes, p.predictSeconds(pkg, part, now))
 		}
 	}
 	for len(current.idleTimes) < p.WorkerCount {
@@ -150,7 +150,7 @@ func (p *Planner) addUnit(
 		if next.deltaBytes += part.MissingDeltaBytes; part.MissingDeltaBytes > 0 {
 			startTime = max(startTime, latency+float64(next.deltaBytes)/rate)
 		}
-		partEndTime := startTime + p.predictSeconds(part, now)
+		partEndTime := startTime + p.predictSeconds(pkg, part, now)
 		if endTime = max(endTime, partEndTime); part.State == Pending {
 			next.idleTimes[workerIndex] = partEndTime
 			next.pendingSeconds += partEndTime - startTime
@@ -162,7 +162,7 @@ func (p *Planner) addUnit(
 // mayRequestDelta is false if the base of pkg is probably missing, or if rate is so high that the rebuild of total
 // would gain less than a wrong prediction costs.
 func (p *Planner) mayRequestDelta(pkg *Package, total Part, rate float64) bool {
-	processorRate := float64(p.WorkerCount) * float64(total.Size) / (p.slowdown * total.Cost.Seconds())
+	processorRate := float64(p.WorkerCount) * float64(total.Size) / (p.getSpeed(pkg).slowdown * total.Cost.Seconds())
 	return rate <= max(minFastRate, fastRateFactor*processorRate) &&
 		(!pkg.IsBaseUnverified || p.baseFailureCount <= p.baseSuccessCount)
 }

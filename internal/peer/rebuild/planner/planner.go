@@ -136,10 +136,9 @@ type Planner struct {
 	WorkerCount int
 	Network     RateEstimator
 
-	queue     []*Package
-	processor speedEstimator
-	// slowdown is the wall time of a rebuild divided by its cost.
-	slowdown float64
+	queue []*Package
+	// The fixed costs of the small parts of plain packages would make the others seem slow, so each form has its own.
+	publishedSpeed, plainSpeed formSpeed
 	// startTime is when queue last became non-empty. savedBytes counts the bytes that rebuilt parts saved since.
 	startTime  time.Time
 	savedBytes int64
@@ -178,7 +177,7 @@ func (p *Planner) FinishPart(pkg *Package, partIndex int, now time.Time) {
 	}
 	// The duration at idle priority does not predict the duration for a client.
 	if pkg.IsAwaited {
-		p.processor.addSample(part.Cost, now.Sub(part.startTime))
+		p.getSpeed(pkg).addSample(part.Cost, now.Sub(part.startTime))
 	}
 }
 
@@ -197,7 +196,8 @@ func (p *Planner) Update(now time.Time, otherBytes int64) {
 		return cmp.Or(compareFlags(a.IsAwaited, b.IsAwaited), compareFlags(!a.IsIndivisible, !b.IsIndivisible),
 			cmp.Compare(a.DeltaRatio, b.DeltaRatio))
 	})
-	p.estimateSlowdown(now)
+	p.estimateSlowdown(&p.publishedSpeed, now)
+	p.estimateSlowdown(&p.plainSpeed, now)
 	p.failStalledParts(now)
 	p.assignParts(now, otherBytes)
 	p.selectRequests(now)
@@ -248,7 +248,9 @@ func (p *Planner) Describe(now time.Time) []any {
 		}
 	}
 	return []any{
-		"network_rate", fmt.Sprintf("%.0f", p.Network.Rate(now)), "slowdown", fmt.Sprintf("%.2f", p.slowdown),
+		"network_rate", fmt.Sprintf("%.0f", p.Network.Rate(now)),
+		"slowdown", fmt.Sprintf("%.2f", p.publishedSpeed.slowdown),
+		"plain_slowdown", fmt.Sprintf("%.2f", p.plainSpeed.slowdown),
 		"running_count", runningCount, "ready_bytes", readyBytes, "assigned_bytes", assignedBytes,
 		"unassigned_bytes", unassignedBytes, "requested_bytes", p.CountRequestedBytes(),
 		"received_bytes", p.Network.receivedBytes,
@@ -266,17 +268,31 @@ func (p *Planner) iterateParts(yield func(*Package, *Part) bool) {
 	}
 }
 
+// formSpeed describes the rebuilds of one form.
+type formSpeed struct {
+	speedEstimator
+	// slowdown is the wall time of a rebuild divided by its cost.
+	slowdown float64
+}
+
+func (p *Planner) getSpeed(pkg *Package) *formSpeed {
+	if pkg.IsIndivisible {
+		return &p.plainSpeed
+	}
+	return &p.publishedSpeed
+}
+
 // estimateSlowdown counts an overdue part as half done, so that a slow processor is noticed before a part ends.
-func (p *Planner) estimateSlowdown(now time.Time) {
-	estimator := p.processor
+func (p *Planner) estimateSlowdown(speed *formSpeed, now time.Time) {
+	estimator := speed.speedEstimator
 	for pkg, part := range p.iterateParts {
 		elapsed := now.Sub(part.startTime)
-		expectedSeconds := p.processor.computeSlowdown() * part.Cost.Seconds()
-		if pkg.IsAwaited && part.State == Running && elapsed.Seconds() > overdueFactor*expectedSeconds {
+		isOverdue := elapsed.Seconds() > overdueFactor*speed.computeSlowdown()*part.Cost.Seconds()
+		if pkg.IsAwaited && part.State == Running && isOverdue && p.getSpeed(pkg) == speed {
 			estimator.addSample(part.Cost/2, elapsed)
 		}
 	}
-	p.slowdown = estimator.computeSlowdown()
+	speed.slowdown = estimator.computeSlowdown()
 }
 
 func (p *Planner) failStalledParts(now time.Time) {
@@ -329,7 +345,7 @@ func (p *Planner) selectRequests(now time.Time) {
 		}
 	}
 	remainingCost := time.Duration(math.MaxInt64)
-	if unassignedBytes >= minWindowSize/8 && !p.processor.isMeasured() {
+	if unassignedBytes >= minWindowSize/8 && !p.publishedSpeed.isMeasured() && !p.plainSpeed.isMeasured() {
 		remainingCost = time.Duration(p.WorkerCount) * unmeasuredLookahead
 	}
 	requestedCosts, baseProbe := map[*Package]time.Duration{}, p.selectBaseProbe()
@@ -356,7 +372,7 @@ func (p *Planner) selectRequests(now time.Time) {
 		for partIndex := range slices.Backward(pkg.Parts) {
 			switch part := &pkg.Parts[partIndex]; {
 			case part.isAssigned:
-				processorSeconds += p.predictSeconds(part, now)
+				processorSeconds += p.predictSeconds(pkg, part, now)
 			case !part.IsNeeded():
 			case part.State == Failed:
 				part.Request = RequestPackage
