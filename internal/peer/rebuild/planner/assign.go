@@ -79,6 +79,10 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 	toleratedTime := min(
 		(shortUpgradeDuration - now.Sub(p.startTime)).Seconds(),
 		maxTimeShare*float64(current.networkBytes+savedBytes)/rate)
+	p.hasBacklog = p.hasBacklog || p.measureReadySeconds(now) > minBacklog.Seconds()
+	if p.hasBacklog && rate >= minFastRate {
+		toleratedTime = 0
+	}
 
 	// The plain packages save the most bytes for their processor time, so they are assigned first. The deltas of the
 	// others arrive first, so those start with the plain packages' work, but without their wait for the network.
@@ -89,6 +93,16 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 		current.idleTimes[workerIndex] += current.pendingSeconds / float64(len(current.idleTimes))
 	}
 	p.assignUnits(current, false, rate, toleratedTime, now)
+}
+
+// measureReadySeconds returns the time that the workers need for the plain parts that only wait for them.
+func (p *Planner) measureReadySeconds(now time.Time) (seconds float64) {
+	for pkg, part := range p.iterateParts {
+		if pkg.IsIndivisible && part.State == Pending && part.MissingDeltaBytes == 0 {
+			seconds += p.predictSeconds(pkg, part, now) / float64(p.WorkerCount)
+		}
+	}
+	return seconds
 }
 
 // assignUnits returns current with the assigned units of the packages that have isIndivisible.

@@ -26,6 +26,9 @@ const (
 	// start, and within maxTimeShare of the time that a download without deltas would still take.
 	shortUpgradeDuration = 30 * time.Second
 	maxTimeShare         = 0.7
+	// That does not apply above minFastRate, once the deltas of plain packages have been minBacklog ahead of the workers.
+	// Deltas alone do not fill such a link, so only whole packages show its rate.
+	minBacklog = 30 * time.Millisecond
 	// unmeasuredLookahead is the cost, for each worker, of the deltas to request before any rebuild has ended.
 	unmeasuredLookahead = 2 * time.Second
 	// packageLookahead is the cost, for each worker, of one package's deltas to request at once. The pieces of a
@@ -144,6 +147,8 @@ type Planner struct {
 	savedBytes int64
 	// hasDeltaFailure is set if the download of a delta has failed since startTime.
 	hasDeltaFailure bool
+	// hasBacklog is set if the workers have been minBacklog behind since startTime.
+	hasBacklog bool
 	// baseSuccessCount and baseFailureCount count the parts with IsBaseUnverified that have ended since startTime.
 	baseSuccessCount, baseFailureCount int
 }
@@ -152,7 +157,7 @@ type Planner struct {
 func (p *Planner) Add(pkg *Package, now time.Time) {
 	if len(p.queue) == 0 {
 		p.startTime, p.savedBytes, p.hasDeltaFailure = now, 0, false
-		p.baseSuccessCount, p.baseFailureCount = 0, 0
+		p.baseSuccessCount, p.baseFailureCount, p.hasBacklog = 0, 0, false
 	}
 	p.queue = append(p.queue, pkg)
 }

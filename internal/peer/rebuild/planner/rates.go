@@ -8,8 +8,8 @@ import (
 const (
 	// minMeasurementDuration is the shortest transfer that measures a rate. Round trips dominate a shorter one.
 	minMeasurementDuration = time.Second
-	// minPeakDuration keeps one burst from counting as the link's rate.
-	minPeakDuration = 20 * time.Millisecond
+	// peakDuration keeps one burst from counting as the link's rate.
+	peakDuration = 45 * time.Millisecond
 	// minPauseDuration is the shortest time without a byte that can dominate a measurement.
 	minPauseDuration = minMeasurementDuration / 2
 	// measurementLifetime is short because the rate depends on the swarm's load.
@@ -29,10 +29,10 @@ type RateEstimator struct {
 	sampleTime    time.Time
 	// transferStart is zero while no download is outstanding. progressTime is when the last byte arrived.
 	transferStart, progressTime time.Time
-	// peakRate is the highest average since firstByteTime, when the transfer had firstByteCount bytes.
+	// peakRate is the transfer's highest average over peakDuration. The current average starts at peakStart.
 	peakRate       float64
-	firstByteTime  time.Time
-	firstByteCount int64
+	peakStart      time.Time
+	peakStartBytes int64
 	rateAverages
 	// beforePause holds the averages at progressTime. pauseTime is when a pause was last discarded.
 	beforePause rateAverages
@@ -65,14 +65,14 @@ func (e *RateEstimator) AddSample(now time.Time, receivedBytes int64, isDownload
 	}
 	if receivedBytes > e.receivedBytes {
 		e.progressTime = now
-		e.updatePeakRate(now, receivedBytes)
 	}
+	e.updatePeakRate(now, receivedBytes)
 	e.receivedBytes, e.sampleTime = receivedBytes, now
 	if !isDownloading {
 		e.transferStart = time.Time{}
 	} else if e.transferStart.IsZero() {
 		e.transferStart, e.progressTime, e.transferRate = now, now, 0
-		e.peakRate, e.firstByteTime = 0, time.Time{}
+		e.peakRate, e.peakStart, e.peakStartBytes = 0, now, receivedBytes
 	}
 	if e.progressTime.Equal(now) {
 		e.beforePause = e.rateAverages
@@ -80,11 +80,10 @@ func (e *RateEstimator) AddSample(now time.Time, receivedBytes int64, isDownload
 }
 
 func (e *RateEstimator) updatePeakRate(now time.Time, receivedBytes int64) {
-	if e.firstByteTime.IsZero() {
-		e.firstByteTime, e.firstByteCount = e.sampleTime, e.receivedBytes
+	if duration := now.Sub(e.peakStart); duration >= peakDuration {
+		e.peakRate = max(e.peakRate, float64(receivedBytes-e.peakStartBytes)/duration.Seconds())
+		e.peakStart, e.peakStartBytes = now, receivedBytes
 	}
-	duration := max(now.Sub(e.firstByteTime), minPeakDuration)
-	e.peakRate = max(e.peakRate, float64(receivedBytes-e.firstByteCount)/duration.Seconds())
 }
 
 // Rate returns a positive rate in bytes per second. It is infinite without a recent measurement, so that a peer
