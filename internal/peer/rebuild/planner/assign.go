@@ -68,7 +68,7 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 	}
 	for pkg, part := range p.iterateParts {
 		part.isAssigned = false
-		if pkg.IsAwaited && part.State == Running {
+		if pkg.IsAwaited && part.State == Running && !pkg.isControlPart(part) {
 			current.idleTimes = append(current.idleTimes, p.predictSeconds(pkg, part, now))
 		}
 	}

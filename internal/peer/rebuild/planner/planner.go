@@ -40,6 +40,7 @@ const (
 	// fastRateFactor times the rate at which all workers would rebuild it.
 	minFastRate    = 8e6
 	fastRateFactor = 1.5
+	maxControlCost = 10 * time.Millisecond
 	// A running part is overdue after overdueFactor times its predicted duration.
 	overdueFactor = 1.5
 	// After these times without a received byte, the parts whose deltas were requested are downloaded instead.
@@ -90,10 +91,12 @@ type Part struct {
 // IsNeeded reports whether the part is neither stored nor rebuilt.
 func (p Part) IsNeeded() bool { return p.MissingBytes > 0 && p.State != Rebuilt }
 
+func (p Part) isReady() bool { return p.State == Pending && p.IsNeeded() && p.MissingDeltaBytes == 0 }
+
 // Package is a requested package that has a delta and a base.
 type Package struct {
 	Parts []Part
-	// DeltaRatio is the size of the deltas divided by the size of the package.
+	// DeltaRatio is the size of the deltas divided by the size of the package. It orders the divisible packages.
 	DeltaRatio float64
 	// IsIndivisible is set for the plain form: either all parts are rebuilt, or all are downloaded.
 	IsIndivisible bool
@@ -114,9 +117,17 @@ type Package struct {
 	// HasLateDelta is set if one of the deltas followed its generation, so that no mirror has it.
 	HasLateDelta bool
 
+	// sortKey is DeltaRatio, or for a plain package the cost of each saved byte, in which fixed costs matter.
+	sortKey float64
 	// missingBytes is the sum over the parts and their deltas. It has not changed since progressTime.
 	missingBytes int64
 	progressTime time.Time
+}
+
+// isControlPart reports whether part is the small first part of a plain package. It runs beside the next part, because
+// a worker of its own would mostly wait for its process and for the next plan.
+func (pkg *Package) isControlPart(part *Part) bool {
+	return pkg.IsIndivisible && len(pkg.Parts) > 1 && part == &pkg.Parts[0] && part.Cost < maxControlCost
 }
 
 // measureStall returns the time for which pkg has blocked a reader and received none of its requested deltas.
@@ -181,7 +192,7 @@ func (p *Planner) FinishPart(pkg *Package, partIndex int, now time.Time) {
 		p.baseSuccessCount++
 	}
 	// The duration at idle priority does not predict the duration for a client.
-	if pkg.IsAwaited {
+	if pkg.IsAwaited && !pkg.isControlPart(part) {
 		p.getSpeed(pkg).addSample(part.Cost, now.Sub(part.startTime))
 	}
 }
@@ -197,9 +208,15 @@ func (p *Planner) FailPart(pkg *Package, partIndex int) {
 // Update sets the Request of every part, and starts parts on idle workers. otherBytes is the remaining size of the
 // downloads outside the queue.
 func (p *Planner) Update(now time.Time, otherBytes int64) {
+	for _, pkg := range p.queue {
+		pkg.sortKey = pkg.DeltaRatio
+		if total := sumParts(pkg.Parts); pkg.IsIndivisible {
+			pkg.sortKey = total.Cost.Seconds() / float64(max(total.Size-total.DeltaSize, 1))
+		}
+	}
 	slices.SortStableFunc(p.queue, func(a, b *Package) int {
 		return cmp.Or(compareFlags(a.IsAwaited, b.IsAwaited), compareFlags(!a.IsIndivisible, !b.IsIndivisible),
-			cmp.Compare(a.DeltaRatio, b.DeltaRatio))
+			cmp.Compare(a.sortKey, b.sortKey))
 	})
 	p.estimateSlowdown(&p.publishedSpeed, now)
 	p.estimateSlowdown(&p.plainSpeed, now)
@@ -293,7 +310,8 @@ func (p *Planner) estimateSlowdown(speed *formSpeed, now time.Time) {
 	for pkg, part := range p.iterateParts {
 		elapsed := now.Sub(part.startTime)
 		isOverdue := elapsed.Seconds() > overdueFactor*speed.computeSlowdown()*part.Cost.Seconds()
-		if pkg.IsAwaited && part.State == Running && isOverdue && p.getSpeed(pkg) == speed {
+		if pkg.IsAwaited && part.State == Running && isOverdue && p.getSpeed(pkg) == speed &&
+			!pkg.isControlPart(part) {
 			estimator.addSample(part.Cost/2, elapsed)
 		}
 	}
@@ -402,15 +420,21 @@ func (p *Planner) startParts(now time.Time) {
 		}
 	}
 	for pkg, part := range p.iterateParts {
-		if part.State == Running {
+		if part.State == Running && !pkg.isControlPart(part) {
 			countRunning(pkg)
 		}
 	}
 	for pkg, part := range p.iterateParts {
 		hasWorker := totalCount < p.WorkerCount || pkg.IsAwaited && awaitedCount < p.WorkerCount
-		if hasWorker && part.State == Pending && part.IsNeeded() && part.MissingDeltaBytes == 0 {
+		if pkg.isControlPart(part) {
+			continue
+		}
+		if hasWorker && part.isReady() {
 			part.State, part.startTime = Running, now
 			countRunning(pkg)
+		}
+		if control := &pkg.Parts[0]; pkg.isControlPart(control) && control.isReady() && part.State != Pending {
+			control.State, control.startTime = Running, now
 		}
 	}
 	p.preemptBackgroundParts(totalCount - p.WorkerCount)
