@@ -49,11 +49,14 @@ func sumParts(unit []Part) (total Part) {
 // predictSeconds returns the time that a worker still needs for part. For an overdue part it grows with the delay,
 // so the network takes over from a worker that hangs.
 func (p *Planner) predictSeconds(pkg *Package, part *Part, now time.Time) float64 {
-	seconds := p.getSpeed(pkg).slowdown * part.Cost.Seconds()
-	if part.State == Running {
-		return math.Abs(seconds - now.Sub(part.startTime).Seconds())
+	speed := p.getSpeed(pkg)
+	seconds := speed.slowdown * part.Cost.Seconds()
+	if part.State != Running {
+		return seconds
 	}
-	return seconds
+	elapsed := now.Sub(part.startTime).Seconds()
+	// The slowdown grows with the delay too, and could otherwise cancel it.
+	return max(seconds-elapsed, elapsed-speed.computeSlowdown()*part.Cost.Seconds())
 }
 
 // assignParts gives a unit to the processor if its rebuild ends before the network could have downloaded it and

@@ -26,7 +26,7 @@ const (
 	// start, and within maxTimeShare of the time that a download without deltas would still take.
 	shortUpgradeDuration = 30 * time.Second
 	maxTimeShare         = 0.7
-	// That does not apply above minFastRate, once the deltas of plain packages have been minBacklog ahead of the workers.
+	// That does not apply above minFastRate, once the deltas of plain packages were minBacklog ahead of the workers.
 	// Deltas alone do not fill such a link, so only whole packages show its rate.
 	minBacklog = 30 * time.Millisecond
 	// unmeasuredLookahead is the cost, for each worker, of the deltas to request before any rebuild has ended.

@@ -20,6 +20,8 @@ type model struct {
 	isBackground bool
 	// lacksDeltas makes the network deliver no delta.
 	lacksDeltas bool
+	// isPlain makes the packages indivisible, and their rebuilds ten times as fast.
+	isPlain bool
 }
 
 // simulate returns the duration of an upgrade in seconds, and the received bytes.
@@ -29,8 +31,12 @@ func (m model) simulate() (float64, int64) {
 		Size: testPartSize, MissingBytes: testPartSize, DeltaSize: testDeltaSize, MissingDeltaBytes: testDeltaSize,
 		Cost: 2 * time.Second,
 	}
+	if m.isPlain {
+		part.Cost /= 10
+	}
 	for range m.packageCount {
-		planner.Add(&Package{Parts: []Part{part, part}, IsAwaited: !m.isBackground}, startTime)
+		pkg := &Package{Parts: []Part{part, part}, IsAwaited: !m.isBackground, IsIndivisible: m.isPlain}
+		planner.Add(pkg, startTime)
 	}
 	var receivedBytes int64
 	for now := startTime; now.Sub(startTime) < time.Hour; now = now.Add(testStep) {
@@ -39,15 +45,19 @@ func (m model) simulate() (float64, int64) {
 		var transfers []*int64
 		isComplete := true
 		for _, pkg := range planner.queue {
+			total := sumParts(pkg.Parts)
 			for partIndex := range pkg.Parts {
 				part := &pkg.Parts[partIndex]
+				if m.isPlain && total.MissingBytes > int64(len(pkg.Parts)) {
+					part.MissingBytes = max(part.MissingBytes, 1) // As in a job, every part stays needed.
+				}
 				isComplete = isComplete && !part.IsNeeded()
 				if part.State == Running && now.Sub(part.startTime).Seconds() >= m.slowdown*part.Cost.Seconds() {
 					planner.FinishPart(pkg, partIndex, now)
 				}
 				if part.Request == RequestDelta && !m.lacksDeltas {
 					transfers = append(transfers, &part.MissingDeltaBytes)
-				} else if part.Request == RequestPackage {
+				} else if part.Request == RequestPackage || m.isPlain && total.Request == RequestPackage {
 					transfers = append(transfers, &part.MissingBytes)
 				}
 			}
@@ -77,6 +87,21 @@ func TestPlanMeetsItsLimitsOfTimeAndBytes(t *testing.T) {
 		"very slow processor: few deltas":        {model{packageCount: 10, networkRate: 4e6, slowdown: 20}, 32.5, 1.08},
 		"hung workers":                           {model{packageCount: 3, networkRate: 1e6, slowdown: 1e9}, 75, 1.26},
 		"unavailable deltas":                     {model{packageCount: 3, networkRate: 1e6, lacksDeltas: true}, 55, 1},
+		"plain, slow network: only deltas": {
+			model{packageCount: 5, networkRate: 1e6, slowdown: 1, isPlain: true}, 16, 0.25,
+		},
+		"plain, 100 Mbit/s": {
+			model{packageCount: 5, networkRate: 12e6, slowdown: 1, isPlain: true}, 2.5, 0.3,
+		},
+		"plain, 300 Mbit/s": {
+			model{packageCount: 20, networkRate: 36e6, slowdown: 2, isPlain: true}, 5.3, 0.8,
+		},
+		"plain, 1 Gbit/s: not slower": {
+			model{packageCount: 20, networkRate: 120e6, slowdown: 2, isPlain: true}, 2.1, 1.05,
+		},
+		"plain, hung workers": {
+			model{packageCount: 5, networkRate: 4e6, slowdown: 1e9, isPlain: true}, 22, 1.25,
+		},
 		"background: only deltas": {
 			model{packageCount: 10, networkRate: 120e6, slowdown: 5, isBackground: true}, 102, 0.25,
 		},
