@@ -25,6 +25,8 @@ var plainListSettings = [][2]string{
 	{"ShortDescription", PlainListName},
 	{"Description", "$(RELEASE)/$(COMPONENT) $(ARCHITECTURE) " + PlainListName},
 	{"KeepCompressed", "false"},
+	// The method can replace only an uncompressed list with an empty one, without an error line of apt.
+	{"CompressionTypes", "uncompressed"},
 }
 
 // installationCommands lists the commands of apt and apt-get that pass what they download to dpkg.

@@ -6,10 +6,9 @@ import (
 
 	"pkgswarm/internal/aptmethod/child"
 	"pkgswarm/internal/aptmethod/plain"
-	"pkgswarm/internal/format/debian"
 )
 
-// isPlainList reports whether the file is a Plain-Hashes index, in any compression and under any URI.
+// isPlainList reports whether the file is a Plain-Hashes index, under any URI.
 func (d *download) isPlainList() bool { return d.isIndex() && plain.IsListPath(d.outputPath()) }
 
 // isUselessPlainList reports whether d is a list that could permit no plain package: that of another repository,
@@ -22,8 +21,8 @@ func (m *method) isUselessPlainList(d *download) bool {
 // maskListFailure returns the message for apt in place of message, which is about a Plain-Hashes index. apt fails an
 // update for a missing or wrong index that the release file lists, but stock apt does not request this one.
 //
-// After an ordinary failure apt tries the next compression. The last one, the uncompressed list, gets an empty file
-// with the expected hashes. That permits no plain package, because [plain.Lists] compares it with the release file.
+// apt gets an empty file with the expected hashes. That permits no plain package, because [plain.Lists] compares it
+// with the release file.
 func (d *download) maskListFailure(message child.Message) child.Message {
 	hasFailed := message.HasStatus(child.StatusFailure) || message.HasStatus(child.StatusDone) && d.isMismatch(message)
 	if !hasFailed || !d.hasExpectedHash() {
@@ -31,7 +30,7 @@ func (d *download) maskListFailure(message child.Message) child.Message {
 	}
 	d.removeOutput()
 	outputPath := d.outputPath()
-	if debian.TrimCompression(outputPath) != outputPath || os.WriteFile(outputPath, nil, 0o644) != nil {
+	if os.WriteFile(outputPath, nil, 0o644) != nil {
 		return newFailure(d.uri(), "pkgswarm continues without this index")
 	}
 	return d.appendExpectedHashes(child.NewMessage(child.StatusDone, d.uri()).WithHeader("Filename", outputPath).

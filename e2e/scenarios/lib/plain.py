@@ -64,7 +64,6 @@ class PlainSite(Site):
         if edit_list:
             content = edit_list((directory / LIST_PATH).read_text()).encode()
             (directory / LIST_PATH).write_bytes(content)
-            (directory / f"{LIST_PATH}.gz").unlink()
             lines = [line for line in release_path.read_text().splitlines(True) if "Plain-Hashes" not in line]
             release_path.write_text("".join(lines) + f" {hashlib.sha256(content).hexdigest()} {len(content)} main/binary-amd64/Plain-Hashes\n")
         self.archive.key.sign_suite(directory)

@@ -3,13 +3,13 @@
 
 Trigger: the peer and the origin are down, and the archive's mirror lacks the list that its release file names, as one of
 debmirror does. So do another repository and a file: source. With --stale they have a list with other content instead.
-Expected, on apt 2.6 and apt 3: two updates succeed without a warning, and dpkg gets the published files.
+With --ulimit, pkgswarm cannot start.
+Expected, on apt 2.6 and apt 3: two updates succeed without a warning or an Err line for the list, and dpkg gets the published files.
 The control keeps the lists, and has no other http repository.
 """
-# variants: --stale
+# variants: --stale --ulimit
 from lib import IS_CONTROL
 
-import gzip
 import re
 import shutil
 import sys
@@ -19,12 +19,13 @@ from lib.mirror import Mirror
 from lib.plain import LIST_PATH, start_plain_site
 from lib.site import RELEASES
 
+LIMIT = "ulimit -d 200000; " if "--ulimit" in sys.argv else ""
+
 
 def damage_list(directory):
-    for suffix, content in {"": b"Plain-Hashes 1\n", ".gz": gzip.compress(b"Plain-Hashes 1\n")}.items():
-        (directory / f"{LIST_PATH}{suffix}").unlink()
-        if "--stale" in sys.argv:
-            (directory / f"{LIST_PATH}{suffix}").write_bytes(content)
+    (directory / LIST_PATH).unlink()
+    if "--stale" in sys.argv:
+        (directory / LIST_PATH).write_text("Plain-Hashes 1\n")
 
 
 def check_promise():
@@ -40,8 +41,8 @@ def check_promise():
             shutil.copytree(other.directory, machine.root / "repository")
             machine.write_file("etc/apt/sources.list.d/other.list",
                                "deb file:/repository stable main\n" + ("" if IS_CONTROL else f"deb {other.url} stable main\n"))
-            result = machine.run_script("rm /var/lib/apt/lists/*_* && apt-get update && apt-get update && apt-get -y upgrade")
-            if (errors := re.findall(r"(?m)^[EW]:.*", result.output)) or result.returncode:
+            result = machine.run_script(LIMIT + "rm /var/lib/apt/lists/*_* && apt-get update && apt-get update && apt-get -y upgrade")
+            if (errors := re.findall(r"(?m)^[EW]:.*|^Err.*Plain-Hashes", result.output)) or result.returncode:
                 return False, f"{machine.release}: expected no error, actual exit code {result.returncode} and {errors}"
             if (forms := site.describe_forms(machine)) != ["published"] * 2:
                 return False, f"{machine.release}: forms: expected published, actual {forms}"

@@ -44,7 +44,6 @@ def check_promise():
                 script = "sed -i 's/^deb/deb [trusted=yes]/' /etc/apt/sources.list; rm /var/lib/apt/lists/*_*; apt-get update && ls /var/lib/apt/lists/*Plain-Hashes"
             else:
                 site.cluster.origin.stop_process()
-                (site.mirror.directory / f"{LIST_PATH}.gz").unlink()
                 (site.mirror.directory / LIST_PATH).write_text(replace_hashes((site.mirror.directory / LIST_PATH).read_text()))
                 script = "mv /var/lib/apt/lists/*Plain-Hashes /tmp; apt-get update && [ ! -s /var/lib/apt/lists/*Plain-Hashes ]"
         for machine, _ in machines:

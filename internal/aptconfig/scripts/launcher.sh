@@ -5,18 +5,22 @@
 # shellcheck source-path=SCRIPTDIR source=functions.sh
 . '@SCRIPT_DIRECTORY@/functions'
 
-# filter_requests copies apt's messages, but answers each request for a withdrawn file on descriptor 3.
+# filter_requests copies apt's messages, but answers each request for a withdrawn file on descriptor 3. It answers one
+# for Plain-Hashes with an empty file, as pkgswarm does after a failure: apt's own method could fail the update.
 filter_requests() {
 	withdrawals=$(print_saved_withdrawals) settings='' has_fetched='' is_download_only=''
-	message='' uri='' hash='' is_index='' is_in_cache=''
+	message='' uri='' hash='' is_index='' is_in_cache='' list_path='' hashes=''
 	while IFS= read -r line; do
 		message=$message$line$newline
+		field=${line#Expected-}
+		[ "$field" = "$line" ] || hashes=$hashes${field%%:*}-Hash:${field#*:}$newline
 		case $line in
 		'Config-Item: APT::Get::Download-Only='[1ty]*) is_download_only=1 ;;
 		'Config-Item: '*) settings=$settings${line#* }$newline ;;
 		'URI: '*) uri=${line#* } ;;
 		'Expected-SHA256: '*) hash=${line#* } ;;
 		'Index-File: true') is_index=1 ;;
+		'Filename: '*_Plain-Hashes) list_path=${line#* } ;;
 		'Filename: '*/archives/partial/*) is_in_cache=1 ;;
 		'')
 			[ -z "$is_index" ] || hash=''
@@ -24,12 +28,14 @@ filter_requests() {
 			if [ -n "$hash" ] && [ -z "$has_fetched" ] && { [ -z "$is_in_cache" ] || [ -n "$is_download_only" ]; }; then
 				withdrawals=$withdrawals$newline$(fetch_withdrawals "$settings") has_fetched=1
 			fi
-			if [ -n "$hash" ] && find_withdrawal "$hash" "$withdrawals"; then
+			if [ -n "$list_path" ] && [ -n "$hashes" ] && rm -f "$list_path" && (set -C && true >"$list_path"); then
+				printf '201 URI Done\nURI: %s\nFilename: %s\nSize: 0\n%s\n' "$uri" "$list_path" "$hashes" >&3
+			elif [ -n "$hash" ] && find_withdrawal "$hash" "$withdrawals"; then
 				printf '400 URI Failure\nURI: %s\nMessage: pkgswarm: %s\n\n' "$uri" "$refusal" >&3
 			else
 				printf '%s' "$message"
 			fi
-			message='' uri='' hash='' is_index='' is_in_cache=''
+			message='' uri='' hash='' is_index='' is_in_cache='' list_path='' hashes=''
 			;;
 		esac
 	done

@@ -99,9 +99,9 @@ func (l *Lists) readLists(suitePrefix, componentPrefix string) (lists [][]byte) 
 	return lists
 }
 
-// IsListPath reports whether outputPath is apt's name for a Plain-Hashes index, in any compression.
+// IsListPath reports whether outputPath is apt's name for a Plain-Hashes index.
 func IsListPath(outputPath string) bool {
-	return strings.HasSuffix(debian.TrimCompression(outputPath), "_"+aptconfig.PlainListName)
+	return strings.HasSuffix(outputPath, "_"+aptconfig.PlainListName)
 }
 
 // SaveFile calls writeVerified with another path, and then links that file to outputPath, where apt's own method

@@ -6,8 +6,6 @@
 package plainhashes
 
 import (
-	"bytes"
-	"compress/gzip"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -98,7 +96,7 @@ func WriteLists(ctx context.Context, options Options) (summary Summary, _ error)
 	for _, current := range indexes {
 		listPath := path.Join(current.directory, aptconfig.PlainListName)
 		list := plainlist.Encode(cache.selectForms(current.files))
-		files = append(files, indexFile{listPath, list}, indexFile{listPath + ".gz", compressList(list)})
+		files = append(files, indexFile{listPath, list})
 		summary.ListPaths = append(summary.ListPaths, listPath)
 	}
 	summary.HasRelease, err = writeFiles(suiteDirectory, files)
@@ -225,13 +223,4 @@ type byteCounter struct{ count int64 }
 func (c *byteCounter) Write(data []byte) (int, error) {
 	c.count += int64(len(data))
 	return len(data), nil
-}
-
-func compressList(list []byte) []byte {
-	var compressed bytes.Buffer
-	writer := gzip.NewWriter(&compressed)
-	writer.Name = aptconfig.PlainListName
-	_, _ = writer.Write(list) // A buffer does not fail.
-	writer.Close()
-	return compressed.Bytes()
 }

@@ -87,8 +87,8 @@ func TestListHasOnlyCompressedPackagesAndIgnoresAnEarlierList(t *testing.T) {
 	}
 	release, err := debian.ReadRelease(bytes.NewReader(s.readFile("Release")))
 	testcheck.RequireNoError(t, err)
-	if lineCount := bytes.Count(s.readFile("Release"), []byte(listPath)); len(release.Files) != 3 || lineCount != 4 {
-		t.Fatalf("expected Packages, and two lists in two fields, actual %s", s.readFile("Release"))
+	if lineCount := bytes.Count(s.readFile("Release"), []byte(listPath)); len(release.Files) != 2 || lineCount != 2 {
+		t.Fatalf("expected Packages, and the list in two fields, actual %s", s.readFile("Release"))
 	}
 	for _, file := range release.Files[1:] {
 		for _, path := range []string{file.Path, debian.FormatByHashPath(file.Path, file.SHA256)} {

@@ -18,11 +18,11 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/durable"
-	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/plainlist"
 )
 
-// retainedByHashCount is the number of by-hash files that a directory keeps: both forms of three versions of a list.
-const retainedByHashCount = 6
+// retainedByHashCount is the number of by-hash versions of a list.
+const retainedByHashCount = 3
 
 // checksumAlgorithms is keyed by the name of a Release file's field, which is also that of its by-hash directory.
 var checksumAlgorithms = map[string]crypto.Hash{
@@ -84,7 +84,7 @@ func replaceChecksums(release string, files []indexFile) (_ string, fieldNames [
 	for line := range strings.Lines(release) {
 		words := strings.Fields(line)
 		if strings.HasPrefix(line, " ") {
-			isList := len(words) == 3 && path.Base(debian.TrimCompression(words[2])) == aptconfig.PlainListName
+			isList := len(words) == 3 && path.Base(words[2]) == aptconfig.PlainListName
 			if !isInChecksums || !isList {
 				output.WriteString(line)
 			}
@@ -130,15 +130,13 @@ func addByHashFile(directory, checksum string, content []byte) error {
 	return err
 }
 
-// isList reports whether the file starts with the header of a list, or with a gzip header that has a list's name.
+// isList reports whether the file starts with the header of a list.
 func isList(filePath string) bool {
-	const gzipNameOffset = 10
 	file, err := os.Open(filePath)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	start, _ := io.ReadAll(io.LimitReader(file, int64(gzipNameOffset+len(aptconfig.PlainListName))))
-	return bytes.HasPrefix(start, []byte(aptconfig.PlainListName+" ")) ||
-		bytes.HasSuffix(start, []byte(aptconfig.PlainListName))
+	start, _ := io.ReadAll(io.LimitReader(file, int64(len(plainlist.Header))))
+	return string(start) == plainlist.Header
 }
