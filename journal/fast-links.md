@@ -21,6 +21,7 @@ One core (AMD EPYC) does SHA-256 at 1.75 GB/s, MD5 at 0.74, AES-GCM at 4.4, GMAC
   apt's lists name a file by its SHA-256. An index with a true SHA-256 and a false piece root would store other bytes under that name, beyond the rotation of a stolen key.
 - **Segments are synced and then hashed,** as the whole file was. Hashing pieces from memory would miss a lost writeback error, and need a second read after the sync.
   A segment's error is kept for the commit, because the kernel reports it once.
+  The commit [reads the segments again](bugs/corrupt-prefix-is-committed.md), which the results below do not include.
 - **The checksum is `maphash`,** with a seed that stays in the process. GMAC would save only two thirds of the hash, and is slow without AES instructions. CRC-32C has too few bits.
   It replaces SHA-256 only for bytes that come from the peer's own disk.
 - **The method computes every hash that apt expects.** Reporting only SHA-256 would accept an index with a wrong MD5, which stock apt refuses (P6).

@@ -1,12 +1,17 @@
 package store
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"hash"
+	"hash/crc32"
 	"io"
 	"os"
+	"runtime"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/format/index"
 )
@@ -17,13 +22,16 @@ const prefixSegmentSize = 8 << 20
 // wholeFileOffset is beyond the end of every blob.
 const wholeFileOffset = index.MaxBlobSize + 1
 
-// syncedPrefix is the start of a partial file that has been synced and then hashed. Its commit hashes only the rest.
+// syncedPrefix is the start of a partial file that has been synced and then hashed. Its commit hashes only the rest,
+// and compares the prefix with checksums.
 type syncedPrefix struct {
 	isScheduled atomic.Bool
 	// size is zero after the file's deletion. entry.syncMutex guards the fields after it.
 	size   atomic.Int64
 	epoch  int
 	hasher hash.Hash
+	// segments cover the bytes that hasher has read.
+	segments []checksummedRange
 	// err is the first failure, which the commit reports. The kernel reports that of a sync only once.
 	err error
 }
@@ -78,7 +86,7 @@ func (e *entry) extendPrefix(epoch int, endOffset int64) error {
 	e.pathMutex.RLock()
 	defer e.pathMutex.RUnlock()
 	if prefix.hasher == nil || prefix.epoch != e.epoch {
-		prefix.epoch, prefix.hasher, prefix.err = e.epoch, sha256.New(), nil
+		prefix.epoch, prefix.hasher, prefix.segments, prefix.err = e.epoch, sha256.New(), nil, nil
 		prefix.size.Store(0)
 	}
 	if prefix.err == nil && !errors.Is(syncErr, os.ErrNotExist) {
@@ -104,13 +112,31 @@ func (e *entry) extendPrefix(epoch int, endOffset int64) error {
 }
 
 func (e *entry) hashPrefix(path string, endOffset int64) error {
-	byteCount, err := e.store.disk.hashRange(e.prefix.hasher, path, e.prefix.size.Load(), endOffset)
-	e.prefix.size.Add(byteCount)
+	prefix, checksummer := &e.prefix, crc32.New(checksumTable)
+	offset := prefix.size.Load()
+	size, err := e.store.disk.hashRange(io.MultiWriter(prefix.hasher, checksummer), path, offset, endOffset)
+	prefix.size.Add(size)
+	prefix.segments = append(prefix.segments, checksummedRange{offset, offset + size, size, checksummer.Sum32()})
 	return err
 }
 
+// checkPrefixAndRest hashes the rest of the file at path. It also reads the prefix again, which may be hours old.
+func (e *entry) checkPrefixAndRest(path string) error {
+	var checks errgroup.Group
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	hashedSegments := e.prefix.segments
+	checks.Go(func() error {
+		err := e.hashPrefix(path, wholeFileOffset)
+		return cmp.Or(err, compareHashes(path, e.blob.SHA256, index.Hash(e.prefix.hasher.Sum(nil))))
+	})
+	for _, segment := range hashedSegments {
+		checks.Go(func() error { return e.store.disk.checkRange(path, segment) })
+	}
+	return checks.Wait()
+}
+
 // hashRange writes the bytes from startOffset to endOffset, or to the end of the file at path, to hasher.
-func (d *disk) hashRange(hasher hash.Hash, path string, startOffset, endOffset int64) (byteCount int64, err error) {
+func (d *disk) hashRange(hasher io.Writer, path string, startOffset, endOffset int64) (byteCount int64, err error) {
 	buffer := bufferPool.Get().(*[index.MaxPieceSize]byte)
 	defer bufferPool.Put(buffer)
 	err = d.useFile(path, os.O_RDONLY, func(file *os.File) (err error) {

@@ -57,3 +57,23 @@ func TestPieceThatWasReadBeforeIsVerifiedAgain(t *testing.T) {
 	_, err := file.ReadPiece(1, nil)
 	testcheck.RequireError(t, err, ErrCorrupt)
 }
+
+func TestCorruptionOfAHashedPrefixFailsTheCommit(t *testing.T) {
+	blob := generateBlob(1, maxGroupedFileSize+1)
+	var syncCount atomic.Int64
+	countSyncs := func(kind Operation, _ string, perform func() error) error {
+		if kind == operationSyncFile {
+			syncCount.Add(1)
+		}
+		return perform()
+	}
+	s := openStore(t, t.TempDir(), Options{InterceptOperation: countSyncs})
+	file := acquireFile(t, s, blob)
+	writePrefix(t, file, blob, &syncCount)
+	testcheck.RequireNoError(t, flipBit(s.disk.formatPartialPath(blob.SHA256), 20))
+	for _, expected := range []error{ErrCorrupt, nil} {
+		testcheck.RequireNoError(t, writePieces(file, blob, blob.PieceCount()))
+		testcheck.RequireError(t, file.Commit(), expected)
+	}
+	requireStored(t, s, blob)
+}

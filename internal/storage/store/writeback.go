@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
@@ -67,14 +66,24 @@ func (e *entry) checkSyncedFile(path string) error {
 	expected := e.checksum
 	e.mutex.Unlock()
 	if expected == nil {
-		err := e.hashPrefix(path, wholeFileOffset)
-		return cmp.Or(err, compareHashes(path, e.blob.SHA256, index.Hash(e.prefix.hasher.Sum(nil))))
+		return e.checkPrefixAndRest(path)
 	}
+	return e.store.disk.checkRange(path, checksummedRange{0, wholeFileOffset, e.blob.Size, *expected})
+}
+
+// checksummedRange describes the size bytes that a file has from startOffset to endOffset, or to its end.
+type checksummedRange struct {
+	startOffset, endOffset, size int64
+	checksum                     uint32 // CRC-32C
+}
+
+// checkRange returns an error wrapping [index.ErrHashMismatch] unless the file at path has the expected range.
+func (d *disk) checkRange(path string, expected checksummedRange) error {
 	checksummer := crc32.New(checksumTable)
-	size, err := e.store.disk.hashRange(checksummer, path, 0, wholeFileOffset)
-	if actual := checksummer.Sum32(); err == nil && (actual != *expected || size != e.blob.Size) {
-		return fmt.Errorf("%s: %w: expected %d bytes with checksum %08x, actual %d with %08x",
-			path, index.ErrHashMismatch, e.blob.Size, *expected, size, actual)
+	size, err := d.hashRange(checksummer, path, expected.startOffset, expected.endOffset)
+	if actual := checksummer.Sum32(); err == nil && (actual != expected.checksum || size != expected.size) {
+		return fmt.Errorf("%s at offset %d: %w: expected %d bytes with checksum %08x, actual %d with %08x",
+			path, expected.startOffset, index.ErrHashMismatch, expected.size, expected.checksum, size, actual)
 	}
 	return err
 }
