@@ -62,6 +62,18 @@ instead of being clipped, so that an absurd one adds nothing. In `TestLyingAddre
 of 1 MB to 1 PB each in a day raises no figure by more than 6%. In a swarm of a few machines, a careful liar still dominates:
 nothing distinguishes it from a machine that downloads much.
 
+## Bugs found by the tests
+
+The gateway first classified a request by its URL, which for the apt method begins with `/-/apt/`. So every index counted as a package,
+and every `apt update` as a wait. Tests with a plain HTTP client passed; the first one with real apt found 1,237 bytes too many.
+
+## The desktop
+
+| Need | Choice | Rejected |
+|---|---|---|
+| `status` without root | An abstract socket, named after the state directory's inode. The command checks the listener's user. | A socket file of mode 0666: the fault checker requires 0600 of every socket there. The gateway: its address is unknown to the command, and anybody can take its port. |
+| apt's line | The hook before dpkg prints the increase of the peer's totals since its previous line. | The figures of this run alone are zero after a prefetch, which is the default. The method cannot see whether apt's output is a terminal. |
+
 ## Not done
 
 Replicas have no copy of the account. Their records are written whole during each publish, and 400 days are several megabytes.

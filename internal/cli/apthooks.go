@@ -34,6 +34,7 @@ func newAptHookCommands() (commands []*cobra.Command) {
 	addCommand("remove-later-lists", "Delete the lists that fail check-lists, and fail if there were any",
 		removeLaterLists)
 	addCommand("copy-overrides", "Renew apt's copy of the peer's hold and withdrawals", copyOverrides)
+	addCommand("print-savings", "Print what peers and deltas have saved since the last such line", printSavings)
 	addCommand("print-peer-withdrawals", "Print the newest withdrawals for the hook of f16bded", printWithdrawalsAsJSON)
 	return commands
 }

@@ -109,7 +109,8 @@ func watchStatus(command *cobra.Command, stateDirectory string, asJSON bool) err
 	}
 }
 
-// formatStatus returns a table of the fields, with the rate of each byte counter that increased since previous.
+// formatStatus returns a peer's summary and a table of the fields, with the rate of each byte counter that has
+// increased since previous.
 func formatStatus(status, previous statusSample) string {
 	previousValues := map[string]any{}
 	for _, field := range previous.fields {
@@ -132,7 +133,7 @@ func formatStatus(status, previous statusSample) string {
 			strings.ToUpper(field.Name[:1]), strings.ReplaceAll(field.Name[1:], "_", " "), value)
 	}
 	table.Flush()
-	return escapeUnprintable(text.String(), "\n")
+	return formatSummary(status.encoded) + escapeUnprintable(text.String(), "\n")
 }
 
 func parseByteCount(value any) (uint64, bool) {

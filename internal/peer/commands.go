@@ -24,6 +24,8 @@ const (
 	VerifyMethod = "verify"
 	CleanMethod  = "clean"
 	ImportMethod = "import"
+	// TakeSavingsMethod returns the usagemeter.Totals since its previous result.
+	TakeSavingsMethod = "take-savings"
 )
 
 const progressInterval = 200 * time.Millisecond
@@ -64,6 +66,7 @@ func (p *peer) newControlServer() *control.Server {
 	control.Handle(server, VerifyMethod, p.handleVerify)
 	control.Handle(server, CleanMethod, p.handleClean)
 	control.Handle(server, ImportMethod, p.handleImport)
+	control.Handle(server, TakeSavingsMethod, p.handleTakeSavings)
 	return server
 }
 
@@ -105,10 +108,7 @@ func (p *peer) handleGet(
 
 // storeRequestedEntry calls storeEntry, and counts a package as delivered.
 func (p *peer) storeRequestedEntry(ctx context.Context, entry index.Entry) error {
-	if debian.IsIndexPath(entry.Path) {
-		return p.storeEntry(ctx, entry)
-	}
-	finish := p.usage.StartRequest()
+	finish := p.usage.StartRequest(entry.Path)
 	if err := p.storeEntry(ctx, entry); err != nil {
 		finish(0)
 		return err

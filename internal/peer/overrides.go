@@ -68,6 +68,7 @@ func (p *peer) newAdminHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", monitoring.NewHandler(p.config.StateDirectory))
 	mux.HandleFunc("GET "+aptprotocol.OverridesPath, p.serveOverrides)
+	mux.HandleFunc("GET /-/recent.json", p.serveRecentPackages)
 	return mux
 }
 

@@ -317,10 +317,16 @@ func (p *peer) runComponents(ctx context.Context) error {
 		return gateway.Serve(ctx, listener, gateway.Config{
 			Archive: p.archive, Admin: p.newAdminHandler(), AllowedNetworks: p.config.HTTPAllow,
 			Key: p.local.State().GatewayKey, IsOnHold: p.isOnHold, PollRebuild: p.pollRebuild, Logger: p.logger,
-			StartPackageRequest: p.usage.StartRequest,
+			StartRequest: p.usage.StartRequest,
 		})
 	})
-	group.Go(func() error { return p.newControlServer().Serve(ctx, p.config.StateDirectory) })
+	controlServer := p.newControlServer()
+	group.Go(func() error { return controlServer.Serve(ctx, p.config.StateDirectory) })
+	loops.Go(func() {
+		if err := controlServer.ServeStatus(ctx, p.config.StateDirectory); err != nil {
+			p.logger.Warn("'pkgswarm status' needs root", "error", err)
+		}
+	})
 	return group.Wait()
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/peer/rebuild"
+	"pkgswarm/internal/peer/usagemeter"
 	"pkgswarm/internal/transfer/exchange"
 	"pkgswarm/internal/transfer/scheduler"
 	"pkgswarm/internal/transfer/trackerclient"
@@ -80,6 +81,8 @@ type Status struct {
 	// ServerBytesByReason counts only the verified pieces in BytesFromMirrors and BytesFromOrigin.
 	ServerBytesByReason map[string]int64 `json:"server_bytes_by_reason"`
 	rebuild.Statistics
+	// Lifetime survives restarts.
+	Lifetime usagemeter.Totals `json:"lifetime"`
 
 	StalledDownloadCount int                          `json:"stalled_download_count"`
 	StallsByCause        map[scheduler.StallCause]int `json:"stalls_by_cause,omitempty"`
@@ -147,6 +150,7 @@ func (p *peer) handleStatus(ctx context.Context, _ control.Empty, _ control.Prog
 	status.TrackerMayBeBehind = connection.MayBeBehind
 	status.addTransfers(stats)
 	status.Statistics = p.rebuilder.Statistics()
+	status.Lifetime = p.usage.Totals()
 	status.MappedPort = p.network.MappedPort()
 	status.UploadPauseReason = p.restrictions.selectUploadPause()
 	status.MonthlyUploadBytes = p.restrictions.quota.Usage().Bytes

@@ -7,8 +7,6 @@ Expected: package_bytes is the sum of the downloads after each step. In the cont
 """
 from lib import IS_CONTROL
 
-import shutil
-
 from lib.check import run_check, wait_until
 from lib.cluster import start_cluster
 from lib.report import compare_report
@@ -44,11 +42,10 @@ def check_promise():
         def repeat_saved_report(path):
             fetch_without_origin(path)
             peer.stop_process()
-            saved_path = shutil.copy(peer.state_directory / "usage.json", cluster.directory)
             cluster.origin.start_process()
             wait_until(lambda: not any(tracker.get_status()["pending_report_count"] for tracker in cluster.trackers), "saved", 20)
             cluster.origin.restart_process()
-            assert '"sealed"' in open(saved_path).read(), "the peer has no report to repeat"
+            assert '"sealed"' in (peer.state_directory / "usage.json").read_text(), "the peer has no report to repeat"
             peer.start_process()
 
         def fail_tracker(path):

@@ -1,6 +1,7 @@
 #!/bin/sh
 # Written by "pkgswarm apt enable". Fails if one of the packages that apt is about to install is withdrawn,
 # or if apt's lists violate a hold. It also sees the packages that no method has handled, such as those in apt's cache.
+# On a terminal it prints what peers and deltas have saved.
 [ -x '@PROGRAM@' ] || exec cat >/dev/null
 input=$(cat)
 case $input in
@@ -16,6 +17,9 @@ run_program() { printf '%s\n' "$input" | '@PROGRAM@' apt "$1"; }
 if is_on_hold; then
 	can_start_program || print_limit_error
 	run_program check-lists || exit
+fi
+if [ -t 1 ] && can_start_program; then
+	run_program print-savings 2>/dev/null
 fi
 if ! can_start_program || ! withdrawals=$(run_program print-withdrawals 2>/dev/null); then
 	withdrawals=$(print_saved_withdrawals; fetch_withdrawals "$input")

@@ -68,6 +68,21 @@ func RunChecks(ctx context.Context, stateDirectory, swarmPath string, system apt
 		checkClock(status, time.Now()), checkDownloads(status), checkStore(status), checkDisk(stateDirectory, role))
 }
 
+// FindPeerProblem returns the worst finding that status alone shows. Most peers are unreachable, so that is none.
+func FindPeerProblem(status peer.Status) (problem Finding, isFound bool) {
+	for _, finding := range []Finding{
+		checkGeneration(status), checkTrackers(status), checkClock(status, time.Now()), checkDownloads(status),
+		checkStore(status),
+	} {
+		if finding.Severity == Failure {
+			return finding, true
+		} else if finding.Severity == Warning && !isFound {
+			problem, isFound = finding, true
+		}
+	}
+	return problem, isFound
+}
+
 // formatRestartCommand includes reset-failed, without which systemd refuses a unit that has reached its start limit.
 func formatRestartCommand(role string) string {
 	return fmt.Sprintf(`run "systemctl reset-failed pkgswarm-%[1]s; systemctl restart pkgswarm-%[1]s"`, role)

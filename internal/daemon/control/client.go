@@ -47,6 +47,11 @@ func callMethod[Item any](
 		return fmt.Errorf("create %s request: %w", method, err)
 	}
 	connection, err := dialDaemon(stateDirectory)
+	if errors.Is(err, fs.ErrPermission) && method == StatusMethod {
+		if public, publicErr := dialStatusSocket(stateDirectory); publicErr == nil {
+			connection, err = public, nil
+		}
+	}
 	if err != nil {
 		return describeDialError(stateDirectory, err)
 	}

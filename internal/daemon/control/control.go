@@ -4,6 +4,7 @@
 // directory. A call is "POST /v1/METHOD" with one JSON request. The response is
 // a sequence of JSON frames: any number of progress reports and items, then one
 // frame that ends the call. Only the daemon's user and root can connect.
+// A peer has a second socket, on which anybody can read its status.
 package control
 
 import (

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"pkgswarm/internal/format/aptprotocol"
-	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/transfer/demand"
 )
@@ -64,9 +63,8 @@ func (g *gateway) serveFile(
 	response := &fileResponse{
 		ctx: ctx, writer: writer, onProgress: extendDeadlines, largeBufferSlots: g.largeBufferSlots,
 	}
-	isMetadata := debian.IsIndexPath(path) || strings.HasPrefix(path, index.MetadataDirectory+"/")
-	if g.StartPackageRequest != nil && !isMetadata {
-		finish := g.StartPackageRequest()
+	if g.StartRequest != nil {
+		finish := g.StartRequest(strings.TrimPrefix(path, aptprotocol.PathPrefix[1:]))
 		defer func() { finish(response.countDeliveredBytes()) }()
 	}
 	response.stopReports = g.startProgressReports(ctx, connection, request, extendDeadlines)

@@ -44,8 +44,8 @@ type Config struct {
 	IsOnHold func() bool
 	// PollRebuild describes the rebuild of the content that a client waits for next. It may be nil.
 	PollRebuild func(index.Hash) RebuildProgress
-	// StartPackageRequest is called for each file that is no index, and finish with the bytes sent. It may be nil.
-	StartPackageRequest func() (finish func(deliveredBytes int64))
+	// StartRequest is called with the archive path of each file, and finish with the bytes sent. It may be nil.
+	StartRequest func(path string) (finish func(deliveredBytes int64))
 	// Admin serves the paths under /-/. It may be nil.
 	Admin http.Handler
 	// AllowedNetworks lists the clients that may connect besides loopback ones.

@@ -8,11 +8,16 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/usage"
 	"pkgswarm/internal/format/wire/trackerpb"
 )
@@ -49,9 +54,12 @@ type Config struct {
 
 // Meter is safe for concurrent use.
 type Meter struct {
-	config       Config
-	uploadBucket atomic.Uint32
-	wake         chan struct{}
+	config Config
+	// initialTotals is immutable, and packageBytes counts from the start of the process.
+	initialTotals Totals
+	packageBytes  atomic.Int64
+	uploadBucket  atomic.Uint32
+	wake          chan struct{}
 
 	// These fields belong to Run.
 	state          savedState
@@ -62,9 +70,11 @@ type Meter struct {
 	savedAt        time.Time
 	hasUnsavedData bool
 
-	// mutex guards events and the current wait.
+	// mutex guards the fields below.
 	mutex            sync.Mutex
 	events           events
+	takenTotals      Totals
+	recent           []Delivery
 	openRequestCount int
 	// waitStart is zero outside of a wait. waitEnd is the time of its last delivery, or zero if there was none.
 	waitStart, waitEnd time.Time
@@ -73,15 +83,21 @@ type Meter struct {
 
 // events holds what has happened since Run last took it.
 type events struct {
-	packageBytes int64
-	waitBuckets  []uint32
-	isConnected  bool
-	receipt      *trackerpb.UsageReceipt
+	packageBytes   int64
+	waitBuckets    []uint32
+	isConnected    bool
+	hasTakenTotals bool
+	receipt        *trackerpb.UsageReceipt
 }
 
 // New returns a meter that continues with the figures at config.Path, if that file is intact.
 func New(config Config) *Meter {
 	m := &Meter{config: config, wake: make(chan struct{}, 1), state: loadState(config.Path), reporterID: rand.Uint64()}
+	if m.state.Totals.SinceTime.IsZero() {
+		m.state.Totals = Totals{SinceTime: time.Now().Truncate(time.Second)}
+		m.state.TakenTotals = m.state.Totals
+	}
+	m.initialTotals, m.takenTotals = m.state.Totals, m.state.TakenTotals
 	m.uploadBucket.Store(usage.FindBucket(m.state.sumUploads(time.Now())))
 	return m
 }
@@ -106,9 +122,12 @@ func (m *Meter) postEvent(update func()) {
 	notify.SendSignal(m.wake)
 }
 
-// StartRequest records that a client waits for packages. The caller calls finish once, with the bytes delivered.
-// Requests that overlap, or follow each other within maxRequestGap, form one wait.
-func (m *Meter) StartRequest() (finish func(deliveredBytes int64)) {
+// StartRequest records that a client waits for a file. The caller calls finish once, with the bytes delivered.
+// Requests that overlap, or follow each other within maxRequestGap, form one wait. Indexes are ignored.
+func (m *Meter) StartRequest(archivePath string) (finish func(deliveredBytes int64)) {
+	if isMetadataPath(archivePath) {
+		return func(int64) {}
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.openRequestCount++; m.waitStart.IsZero() {
@@ -119,6 +138,8 @@ func (m *Meter) StartRequest() (finish func(deliveredBytes int64)) {
 		defer m.mutex.Unlock()
 		if m.events.packageBytes += deliveredBytes; deliveredBytes > 0 {
 			m.waitEnd = time.Now()
+			m.packageBytes.Add(deliveredBytes)
+			m.addRecentLocked(Delivery{Path: archivePath, Size: deliveredBytes, Time: m.waitEnd})
 		}
 		if m.openRequestCount--; m.waitTimer == nil {
 			m.waitTimer = time.AfterFunc(maxRequestGap, func() { m.postEvent(m.endWaitLocked) })
@@ -126,6 +147,17 @@ func (m *Meter) StartRequest() (finish func(deliveredBytes int64)) {
 			m.waitTimer.Reset(maxRequestGap)
 		}
 	}
+}
+
+// isMetadataPath also recognizes the indexes of a repository that is flat, or in a subdirectory of the archive.
+func isMetadataPath(archivePath string) bool {
+	if debian.HasPackageExtension(archivePath) {
+		return false
+	}
+	name := path.Base(debian.TrimCompression(archivePath))
+	return strings.Contains("/"+archivePath, "/"+debian.DistsDirectory+"/") ||
+		strings.HasPrefix(archivePath, index.MetadataDirectory+"/") ||
+		slices.Contains([]string{"InRelease", "Release", "Release.gpg", "Packages", "Sources"}, name)
 }
 
 func (m *Meter) endWaitLocked() {
@@ -140,9 +172,6 @@ func (m *Meter) endWaitLocked() {
 
 // Run reports until ctx is canceled, and then saves the remaining figures.
 func (m *Meter) Run(ctx context.Context) {
-	if m.config.IsServer {
-		return
-	}
 	// isDue stays set while the previous report lacks its receipt.
 	isDue := false
 	for ticks := time.Tick(reportInterval); ; {
@@ -159,11 +188,11 @@ func (m *Meter) Run(ctx context.Context) {
 		}
 		now := time.Now()
 		taken := m.collectFigures(now)
-		isDue = isDue || len(taken.waitBuckets) > 0
+		isDue = isDue || len(taken.waitBuckets) > 0 || taken.hasTakenTotals
 		m.deliverReport(now, taken, isDue)
 		isDue = isDue && !m.state.Open.isEmpty()
 		bucket := usage.FindBucket(m.state.sumUploads(now))
-		if m.uploadBucket.Swap(bucket) != bucket {
+		if m.uploadBucket.Swap(bucket) != bucket && !m.config.IsServer {
 			m.config.Send(m.Profile(), nil, reportInterval)
 		}
 	}
@@ -188,10 +217,13 @@ func (m *Meter) collectFigures(now time.Time) events {
 	open.WaitBuckets = append(open.WaitBuckets, taken.waitBuckets...)
 	open.WaitBuckets = open.WaitBuckets[:min(len(open.WaitBuckets), usage.MaxWaitCount)]
 	m.state.addUploads(now, current.Uploaded-previous.Uploaded)
-	if open.sumFigures() != previousSum {
-		m.savedAt = time.Time{}
+	if open.sumFigures() != previousSum || taken.hasTakenTotals {
+		m.savedAt, m.hasUnsavedData = time.Time{}, true
 	}
-	m.hasUnsavedData = m.hasUnsavedData || open.sumFigures() != previousSum || current.Uploaded != previous.Uploaded
+	m.hasUnsavedData = m.hasUnsavedData || current.Uploaded != previous.Uploaded
+	if m.config.IsServer {
+		*open = figures{}
+	}
 	return taken
 }
 
@@ -219,6 +251,9 @@ func (m *Meter) deliverReport(now time.Time, taken events, isDue bool) {
 
 func (m *Meter) saveState(now time.Time) {
 	m.savedAt, m.hasUnsavedData = now, false
+	m.mutex.Lock()
+	m.state.Totals, m.state.TakenTotals = m.Totals(), m.takenTotals
+	m.mutex.Unlock()
 	if err := m.state.save(m.config.Path); err != nil {
 		m.config.Logger.Debug("cannot save the usage figures", "error", err)
 	}

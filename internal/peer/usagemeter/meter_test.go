@@ -90,9 +90,9 @@ func TestCrashKeepsTheSealedAndTheOpenReport(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory := t.TempDir()
 		m := startMeter(t, filepath.Join(directory, "usage.json"))
-		m.StartRequest()(100)
+		m.StartRequest("a.deb")(100)
 		first := m.expectReports(t, maxRequestGap, 1)[0]
-		m.StartRequest()(20)
+		m.StartRequest("a.deb")(20)
 		m.expectReports(t, maxRequestGap, 0)
 		if err := os.Link(m.config.Path, filepath.Join(directory, "crashed.json")); err != nil {
 			t.Fatal(err)
@@ -113,10 +113,13 @@ func TestCrashKeepsTheSealedAndTheOpenReport(t *testing.T) {
 func TestConsecutiveRequestsFormOneWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := startMeter(t, filepath.Join(t.TempDir(), "usage.json"))
-		m.StartRequest()(0)
+		for _, indexPath := range []string{"dists/stable/InRelease", "debian/dists/sid/Contents.gz", "Packages.xz"} {
+			m.StartRequest(indexPath)(10)
+		}
+		m.StartRequest("a.deb")(0)
 		time.Sleep(2 * maxRequestGap)
 		for range 3 {
-			finish := m.StartRequest()
+			finish := m.StartRequest("a.deb")
 			time.Sleep(1500 * time.Millisecond)
 			finish(10)
 			time.Sleep(maxRequestGap / 2)
@@ -139,6 +142,28 @@ func TestUploadsCountForADayAcrossRestarts(t *testing.T) {
 			if actual := m.Profile().UploadBucket; actual != expected {
 				t.Errorf("upload bucket: expected %d, actual %d", expected, actual)
 			}
+		}
+	})
+}
+
+func TestTotalsAndTheirIncreaseSurviveRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := startMeter(t, filepath.Join(t.TempDir(), "usage.json"))
+		m.fromPeers.Add(100)
+		if actual := m.TakeIncrease(); actual != (Totals{}) {
+			t.Errorf("without a delivery: expected no increase, actual %+v", actual)
+		}
+		for _, expected := range []int64{100, 7} {
+			m.stop()
+			m = startMeter(t, m.config.Path)
+			m.StartRequest("a.deb")(10)
+			if actual := m.TakeIncrease(); actual.PeerBytes != expected || actual.PackageBytes != 10 {
+				t.Errorf("increase: expected %d bytes from peers and 10 delivered, actual %+v", expected, actual)
+			}
+			m.fromPeers.Add(7)
+		}
+		if actual := m.Totals(); actual.PeerBytes != 114 || actual.PackageBytes != 20 {
+			t.Errorf("totals: expected 114 bytes from peers and 20 delivered, actual %+v", actual)
 		}
 	})
 }

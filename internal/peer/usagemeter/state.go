@@ -72,6 +72,9 @@ func (s *sealedReport) encode() *trackerpb.UsageReport {
 type savedState struct {
 	Open   figures       `json:"open"`
 	Sealed *sealedReport `json:"sealed,omitempty"`
+	// TakenTotals is the value of Totals at the last [Meter.TakeIncrease].
+	Totals      Totals `json:"totals"`
+	TakenTotals Totals `json:"taken_totals"`
 	// UploadsByHour is keyed by the hours since the Unix epoch.
 	UploadsByHour map[int64]int64 `json:"uploads_by_hour,omitempty"`
 }

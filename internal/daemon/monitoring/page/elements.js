@@ -37,3 +37,9 @@ export function renderBars(selector, rows, formatValue) {
     }),
   );
 }
+
+export function renderTable(selector, headings, rows) {
+  const createRow = (tagName, cells) => createElement("tr", ...cells.map((cell) => createElement(tagName, cell)));
+  findElement(selector).hidden = rows.length === 0;
+  findElement(`${selector} table`).replaceChildren(createRow("th", headings), ...rows.map((cells) => createRow("td", cells)));
+}

@@ -1,4 +1,4 @@
-import { createElement, findElement, formatBytes, formatCount, formatShare, renderBars, renderDefinitions, setColor, sumValues } from "./elements.js";
+import { createElement, findElement, formatBytes, formatCount, formatShare, renderBars, renderDefinitions, renderTable, setColor, sumValues } from "./elements.js";
 import { refreshReport } from "./report.js";
 
 const refreshIntervalMs = 2000;
@@ -84,6 +84,17 @@ function renderStatus(status) {
   );
 }
 
+/** Only the gateway has the recent packages, and only for this machine's users. */
+async function refreshRecentPackages() {
+  const response = await fetch("recent.json");
+  const deliveries = response.ok ? await response.json() : [];
+  renderTable(
+    "#recent",
+    ["File", "Size", "Delivered"],
+    deliveries.map(({ path, size, time }) => [path.split("/").at(-1), formatBytes(size), new Date(time).toLocaleString()]),
+  );
+}
+
 async function refreshStatus() {
   const errorElement = findElement("#error");
   try {
@@ -93,6 +104,7 @@ async function refreshStatus() {
     if (samples.push({ status, time: performance.now() / 1000 }) > maxSampleCount) samples.shift();
     renderStatus(status);
     if (status.role === "origin") await refreshReport();
+    if (status.role === "peer") await refreshRecentPackages();
     errorElement.hidden = true;
   } catch (error) {
     errorElement.textContent = `The daemon does not answer: ${error.message}`;

@@ -1,5 +1,5 @@
 // The origin's view of its swarm. Every value becomes a text node, because URLs and errors come from other machines.
-import { createElement, findElement, formatBytes, formatCount, formatShare, renderDefinitions, setColor } from "./elements.js";
+import { createElement, findElement, formatBytes, formatCount, formatShare, renderDefinitions, renderTable, setColor } from "./elements.js";
 
 const refreshIntervalMs = 10_000;
 const hourMs = 3_600_000;
@@ -30,12 +30,6 @@ function createWithClass(className, tagName, ...children) {
 function setShare(element, share) {
   element.style.setProperty("--share", `${100 * share}%`);
   return element;
-}
-
-function renderTable(selector, headings, rows) {
-  const createRow = (tagName, cells) => createElement("tr", ...cells.map((cell) => createElement(tagName, cell)));
-  findElement(selector).hidden = rows.length === 0;
-  findElement(`${selector} table`).replaceChildren(createRow("th", headings), ...rows.map((cells) => createRow("td", cells)));
 }
 
 function renderHealth({ health, findings }) {
