@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -17,6 +18,8 @@ const (
 	maxUtilization        = 0.7
 	utilizationInterval   = 50 * time.Millisecond
 	maxQueueLengthPerCore = 32
+	// busySourceCount is the most sources for a file that a busy tracker selects. Contacts are most of its work.
+	busySourceCount = 8
 	// Shed work returns after minRetryDelay at the earliest, at retryRatePerCore per second.
 	minRetryDelay    = time.Second
 	retryRatePerCore = 250
@@ -77,7 +80,7 @@ func (a *admission) reserveRetryDelay() time.Duration {
 	return a.nextRetryAt - now
 }
 
-// acquireSlot waits for a slot, and calls acknowledge if that takes long. A peer that took
+// acquireSlot waits for a slot, and calls acknowledge repeatedly if that takes long. A peer that took
 // a busy tracker for a failed one would add a handshake and all its keys to the load.
 func (a *admission) acquireSlot(ctx context.Context, acknowledge func()) error {
 	select {
@@ -87,7 +90,8 @@ func (a *admission) acquireSlot(ctx context.Context, acknowledge func()) error {
 	}
 	a.queueLength.Add(1)
 	defer a.queueLength.Add(-1)
-	defer time.AfterFunc(trackerwire.ResponseTimeout/4, acknowledge).Stop()
+	// A select with a timer would put each announce that is acknowledged at the end of the queue.
+	defer repeatUntilStopped(trackerwire.ResponseTimeout/4, acknowledge)()
 	select {
 	case a.slots <- struct{}{}:
 		return nil
@@ -96,4 +100,31 @@ func (a *admission) acquireSlot(ctx context.Context, acknowledge func()) error {
 	}
 }
 
-func (a *admission) releaseSlot() { <-a.slots }
+// repeatUntilStopped calls action after each interval. A call may still begin just after stop.
+func repeatUntilStopped(interval time.Duration, action func()) (stop func()) {
+	var mutex sync.Mutex
+	var timer *time.Timer
+	mutex.Lock()
+	defer mutex.Unlock()
+	timer = time.AfterFunc(interval, func() {
+		action()
+		mutex.Lock()
+		defer mutex.Unlock()
+		if timer != nil {
+			timer.Reset(interval)
+		}
+	})
+	return func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		timer.Stop()
+		timer = nil
+	}
+}
+
+// releaseSlot first lets the runnable goroutines run. The backlog of an overloaded tracker then
+// forms in front of the slots, where it is acknowledged, and not in the sockets, where peers time out.
+func (a *admission) releaseSlot() {
+	runtime.Gosched()
+	<-a.slots
+}

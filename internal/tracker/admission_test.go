@@ -82,10 +82,10 @@ func TestQueuedAnnounceIsAcknowledgedBeforeThePeerTimesOut(t *testing.T) {
 		var acknowledgementCount atomic.Int32
 		acknowledge := func() { acknowledgementCount.Add(1) }
 		testcheck.RequireNoError(t, a.acquireSlot(t.Context(), acknowledge))
-		time.AfterFunc(trackerwire.ResponseTimeout/2, a.releaseSlot)
+		time.AfterFunc(2*trackerwire.ResponseTimeout+time.Millisecond, a.releaseSlot)
 		testcheck.RequireNoError(t, a.acquireSlot(t.Context(), acknowledge))
-		if actual := acknowledgementCount.Load(); actual != 1 {
-			t.Errorf("acknowledgements of an immediate and a queued announce: expected 1, actual %d", actual)
+		if actual := acknowledgementCount.Load(); actual != 8 {
+			t.Errorf("acknowledgements of an announce that waits for two timeouts: expected 8, actual %d", actual)
 		}
 	})
 }

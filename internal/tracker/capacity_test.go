@@ -19,8 +19,9 @@ import (
 
 // The flags of BenchmarkCapacity.
 var (
-	capacityOptions = trackerload.NewOptions(flag.CommandLine)
-	pprofAddress    = flag.String("pprof-address", "", "HOST:PORT at which one tracker serves net/http/pprof")
+	capacityOptions       = trackerload.NewOptions(flag.CommandLine)
+	pprofAddress          = flag.String("pprof-address", "", "HOST:PORT at which one tracker serves net/http/pprof")
+	generatorPprofAddress = flag.String("generator-pprof-address", "", "the same for the load generator")
 )
 
 // runMultiplexedTracker is the main function of this test binary as a tracker process.
@@ -82,6 +83,11 @@ func BenchmarkCapacity(b *testing.B) {
 	for b.Loop() {
 		prepareMultiplexedLoad(b, &capacityOptions.Config)
 		capacityOptions.Cluster.TrackerFlags = []string{"--pprof-address=" + *pprofAddress}
+		if *generatorPprofAddress != "" {
+			server := &http.Server{Addr: *generatorPprofAddress}
+			defer server.Close()
+			go func() { slog.Debug("profile server ended", "error", server.ListenAndServe()) }()
+		}
 		if testing.Verbose() {
 			slog.SetLogLoggerLevel(slog.LevelDebug)
 		}

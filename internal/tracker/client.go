@@ -64,7 +64,14 @@ func (s *server) startClient(ctx context.Context, conn *transport.Conn) {
 // the stack, which an idle connection would otherwise keep.
 func (s *server) startReceiver(ctx context.Context, c *client, isFirst bool) {
 	s.clientTasks.Go(func() {
-		if err := s.receiveMessage(ctx, c, isFirst); err != nil {
+		var err error
+		if !isFirst {
+			err = c.stream.WaitForMessage()
+		}
+		if err == nil {
+			err = s.receiveMessage(ctx, c, isFirst)
+		}
+		if err != nil {
 			s.unregisterClient(c)
 			s.lateDeltas.removePeer(c.stream)
 			c.stream.Close()
@@ -200,10 +207,8 @@ func (s *server) handleClientMessage(ctx context.Context, c *client, message *tr
 		return err
 	}
 	s.usage.RecordHeldKeys(c.id, announce.Completed)
-	if announce.IsBackground && len(announce.Requests) > 0 && s.admission.isBusy() {
-		announce.Requests = nil
-		s.admission.shedCount.Add(1)
-		c.stream.Send(trackerwire.EncodeReply(discovery.Reply{RetryAfter: s.admission.reserveRetryDelay()}), 0)
+	if len(announce.Requests) > 0 && s.admission.isBusy() {
+		s.reduceAnnounce(c, &announce)
 	}
 	if len(announce.Requests)+len(announce.Completed)+len(announce.Removed)+len(message.ConnectTargets) > 0 ||
 		announce.Wait != nil || announce.UploadRate > 0 {
@@ -215,6 +220,18 @@ func (s *server) handleClientMessage(ctx context.Context, c *client, message *tr
 		s.answerPing(ctx, c)
 	}
 	return nil
+}
+
+// reduceAnnounce sheds background requests, and lowers the source counts of the others.
+func (s *server) reduceAnnounce(c *client, announce *discovery.Announce) {
+	if announce.IsBackground {
+		announce.Requests = nil
+		s.admission.shedCount.Add(1)
+		c.stream.Send(trackerwire.EncodeReply(discovery.Reply{RetryAfter: s.admission.reserveRetryDelay()}), 0)
+	}
+	for requestIndex, request := range announce.Requests {
+		announce.Requests[requestIndex].SourceCount = min(request.SourceCount, busySourceCount)
+	}
 }
 
 func (s *server) applyAnnounce(ctx context.Context, c *client, announce discovery.Announce, targetIDs []uint64) error {

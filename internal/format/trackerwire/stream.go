@@ -18,15 +18,17 @@ const (
 	// KeepaliveInterval is the time between pings on an idle connection.
 	KeepaliveInterval = time.Minute
 	// idleTimeout is the silence after which any connection is closed.
-	idleTimeout  = 2*KeepaliveInterval + 10*time.Second
-	writeTimeout = 30 * time.Second
+	idleTimeout = 2*KeepaliveInterval + 10*time.Second
+	// idleTimeoutSlack is the time by which that may happen earlier.
+	idleTimeoutSlack = 5 * time.Second
+	writeTimeout     = 30 * time.Second
 	// readBufferSize is small because TLS buffers a whole record already.
 	readBufferSize = 64
 )
 
 // Stream sends and receives messages on a connection. Sending never blocks, and
-// an idle stream has no goroutine or buffer for it. All methods except Receive
-// and TakeReceivedSize are safe for concurrent use.
+// an idle stream has no goroutine or buffer for it. All methods except WaitForMessage,
+// Receive and TakeReceivedSize are safe for concurrent use.
 type Stream struct {
 	conn           net.Conn
 	reader         *bufio.Reader
@@ -41,6 +43,7 @@ type Stream struct {
 	flushAt          time.Time
 	isFlushing       bool
 	awaitingResponse bool
+	readDeadline     time.Time
 	failure          error
 }
 
@@ -124,15 +127,31 @@ func (s *Stream) resetReadDeadlineLocked() {
 	if s.awaitingResponse {
 		timeout = ResponseTimeout
 	}
-	if err := s.conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+	deadline := time.Now().Add(timeout)
+	// Changing the timer for every read took 3% of a loaded tracker's time.
+	if !s.awaitingResponse && deadline.Sub(s.readDeadline) < idleTimeoutSlack {
+		return
+	}
+	s.readDeadline = deadline
+	if err := s.conn.SetReadDeadline(deadline); err != nil {
 		s.closeLocked(err)
 	}
+}
+
+// WaitForMessage returns when Receive would not have to wait for a message to begin, and fails as that does.
+// It needs less stack, which every idle connection keeps.
+func (s *Stream) WaitForMessage() error {
+	_, err := s.reader.Peek(1)
+	return s.closeOnError(err)
 }
 
 // Receive reads the next message, which may have up to sizeLimit bytes. On
 // failure it closes the stream and returns the stream's first error.
 func (s *Stream) Receive(message proto.Message, sizeLimit int) error {
-	err := wire.ReadMessage(s.reader, message, sizeLimit)
+	return s.closeOnError(wire.ReadMessage(s.reader, message, sizeLimit))
+}
+
+func (s *Stream) closeOnError(err error) error {
 	if err == nil {
 		return nil
 	}

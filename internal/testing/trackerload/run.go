@@ -39,7 +39,7 @@ const (
 	connectRate = 8000
 	// spareDescriptorCount covers reachability tests and failovers.
 	spareDescriptorCount = 1000
-	generatorGCPercent   = 800
+	generatorGCPercent   = 200
 	phaseTimeout         = time.Minute
 	probeTimeout         = 25 * time.Second
 	// replyTimeout limits the wait for replies after the last announce.
@@ -240,6 +240,8 @@ func (r *run) publishHead(ctx context.Context, name string) error {
 func (r *run) runStorm(ctx context.Context) error {
 	sizes := mapFileSizes(r.peers)
 	runtime.GC()
+	// Only GOMEMLIMIT starts a collection during the replay.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	initialUsage, err := r.trackers.readUsage()
 	if err != nil {
 		return err
