@@ -18,8 +18,8 @@ const (
 	maxUtilization        = 0.7
 	utilizationInterval   = 50 * time.Millisecond
 	maxQueueLengthPerCore = 32
-	// busySourceCount is the most sources for a file that a busy tracker selects. Contacts are most of its work.
-	busySourceCount = 8
+	// A busy tracker halves each source count, down to minBusySourceCount. Contacts are most of its work.
+	minBusySourceCount = 3
 	// Shed work returns after minRetryDelay at the earliest, at retryRatePerCore per second.
 	minRetryDelay    = time.Second
 	retryRatePerCore = 250

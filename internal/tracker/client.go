@@ -222,7 +222,7 @@ func (s *server) handleClientMessage(ctx context.Context, c *client, message *tr
 	return nil
 }
 
-// reduceAnnounce sheds background requests, and lowers the source counts of the others.
+// reduceAnnounce sheds background requests, and halves the source counts of the others.
 func (s *server) reduceAnnounce(c *client, announce *discovery.Announce) {
 	if announce.IsBackground {
 		announce.Requests = nil
@@ -230,7 +230,8 @@ func (s *server) reduceAnnounce(c *client, announce *discovery.Announce) {
 		c.stream.Send(trackerwire.EncodeReply(discovery.Reply{RetryAfter: s.admission.reserveRetryDelay()}), 0)
 	}
 	for requestIndex, request := range announce.Requests {
-		announce.Requests[requestIndex].SourceCount = min(request.SourceCount, busySourceCount)
+		announce.Requests[requestIndex].SourceCount = min(request.SourceCount,
+			max(request.SourceCount/2, minBusySourceCount))
 	}
 }
 
