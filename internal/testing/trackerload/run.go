@@ -113,7 +113,8 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		return Result{}, err
 	}
 	defer cluster.Close()
-	if err := cluster.InitializeSwarm(ctx); err != nil {
+	roster, err := initializeSwarm(ctx, cluster)
+	if err != nil {
 		return Result{}, err
 	}
 	var tasks sync.WaitGroup
@@ -144,7 +145,10 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	if err := r.publishHead(ctx, "first"); err != nil {
 		return Result{}, err
 	}
-	if err := r.connectPeers(ctx, &tasks); err != nil {
+	if err := addTrackers(ctx, cluster, roster); err != nil {
+		return Result{}, err
+	}
+	if err := r.connectPeers(ctx, &tasks, roster); err != nil {
 		return Result{}, fmt.Errorf("connect peers: %w", err)
 	}
 	if err := r.runStorm(ctx); err != nil {
@@ -153,11 +157,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	return r.result, cluster.CheckNoCrashes()
 }
 
-func (r *run) connectPeers(ctx context.Context, tasks *sync.WaitGroup) error {
-	swarm, err := index.LoadSwarm(r.cluster.SwarmPath)
-	if err != nil {
-		return err
-	}
+func (r *run) connectPeers(ctx context.Context, tasks *sync.WaitGroup, roster []index.Tracker) error {
 	listener, err := listenOnLoopback(ctx)
 	if err != nil {
 		return err
@@ -179,7 +179,7 @@ func (r *run) connectPeers(ctx context.Context, tasks *sync.WaitGroup) error {
 		if err := testbed.SleepUntil(ctx, start.Add(time.Duration(peerIndex)*time.Second/connectRate)); err != nil {
 			return err
 		}
-		p.client.SetTrackers(swarm.Roster.Trackers)
+		p.client.SetTrackers(roster)
 		tasks.Go(func() { _ = p.client.Run(ctx) }) // Run only returns nil.
 	}
 	err = r.waitForPeers(ctx, func(p *peer) bool { return p.client.Status().Connected })
