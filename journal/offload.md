@@ -24,3 +24,79 @@ for the downlink's, and the line stretches to 1.2 times the time at that rate.
 | `production-installs` | 537 (330), 3.9, 10.5 | 233, 4.8, 10.3 |
 | `ephemeral-installs` | 1,535 (507), 4.2, 11.0 | 620, 5.2, 11.1 |
 | `fast-holders` | 14.8, 26.0 | 2.1, 25.9 |
+
+These figures come from the simulator before it modeled losses. Those below come from the calibrated one, unless they have a †.
+
+## Why peers delivered late
+
+In `production-storm` the 300 Mbit/s uplinks were half idle, while each 20 Mbit/s downlink had 4.5 MB outstanding. A fast
+sender's credit is 1.5 MB. It overflowed the receiver's queue, the connection's window collapsed, and the megabytes behind it
+occupied the windows of both sides. Real processes showed 160 to 220 MB of duplicates.
+
+| Attempt, each by itself; simulated, 3 seeds | p50 | p99 | Decision |
+|---|---|---|---|
+| None | 15.6 | 48.8 | |
+| **A limit for each neighbor: 128 KiB + its rate x (least latency + 0.4 s)** | **13.9** | **44.6** | kept |
+| No acceptance while a neighbor's offers are delayed by 250 ms | 16.7 | 46.6 | |
+| At most 6; 10 senders at a time (from 15.9, 47.9) | 16.8; 16.0 | 54.4; 51.1 | |
+| A total limit from the offers' delay (from 17.4, 48.3) | 16.6 | 58.8 | |
+| A longer timeout of pieces on a congested downlink | no change | no change | |
+
+The total limit was my first guess. Without losses in the model it cut the p50 of `security-fix` from 33 to 18 s. As a feedback loop it
+oscillated and left the slow downlinks 3 to 7% idle, and real runs showed half the duplicates but no gain in time.
+
+| With the limit for each neighbor | p50 | p99 | Server MB | Decision |
+|---|---|---|---|---|
+| Base | 14.4 | 45.3 | 212 | |
+| A window of 8 MiB instead of 24 MiB at the sender | 15.9 | 45.3 | 333 | 24 MiB |
+| **Peers remember their uplink** | **12.5** | 44.2 | 219 | kept |
+| That, and the window resumes at half of it | 12.1 | 44.3 | 212 | within the noise, and a wrong memory would flood the link |
+| A steeper start of the pacer; more delay samples and bases | | | | within the noise, or 2% worse in the reference storm |
+| Priority for the time at the node's own peak rate | | | | within the noise |
+
+The remembered rate also reaches the tracker, which weighs holders by it. The simulator's peers start without it, and the test bed's measure
+it on unshaped links, so no benchmark shows its gain. More idle sessions were not tried again: three times as many had changed the p99 by 2% or less.
+
+## Fewer server bytes
+
+| Change | Effect by itself, server MB |
+|---|---|
+| The schedule stretches to the mirrors' time for all waiting downloaders | `production-storm` 850 to 413, with the larger window † |
+| Rare files wait while common ones need twice as long | `rare_file`: day 271 to 169, storm 73 to 31, `ephemeral-installs` 230 to 143 † |
+| Downloaders decline the origin's pieces that a mirror has sent into the swarm | `first_copy` of the storm 161 to 124, of 99 compulsory |
+| No spare bytes for common files while the mirrors are congested | Reference storm 105 to 99, large packages 522 to 439 with a p99 9% higher |
+| No supplements beside an unlimited grant | `production-installs` 27 to 9 |
+
+**A storm.** Stock apt would share the mirrors, so the floor is loose, but only saturating them could show that. At 60 peers two
+seconds of saturation are 12% of the demand. The peer therefore assumes 1 Gbit/s for a mirror without a signed rate. Behind a faster
+mirror, a storm that peers deliver more slowly than that can exceed the floor; a signed rate corrects it. Prefetchers do not count.
+
+**Mixed waits.** The floor is applied to each file. A wait with rare and common files ends with the common ones, so
+hurrying the rare ones bought nothing. Benchmarks that give such a job the strict floor count 2 to 5% of a day's jobs above it.
+
+## Mistakes
+
+- Declining the origin's pieces without telling it stalled the origin at its first such piece: it sent 16 MB, and the p50 rose from 15.5 to 18.2 s.
+  They are now reported as excluded, and a stall withdraws that.
+- The downlink counted as measured whenever the rate stopped growing, also when the schedule itself held it. One case of `slow-holders` took 6.55 s.
+  A measurement now needs a full window, and idle mirrors take over the last pieces from slow neighbors: 5.24 s.
+- Without a tracker, files had no answer and passed for common ones. A unit test found that.
+
+## The origin's first copies
+
+`origin-loss-storm` with 60 peers, seed 9115, failed on two files with one requester each, while the origin was half idle. Their peers' inbound
+limits were full of pieces that waited at slow neighbors. A content server is now exempt from that limit, and the seed passed. On seed 8102 two slow
+downloaders took only what they could forward. An idle origin now says so, and the downloaders of a rare file then take everything. In
+the simulator that changes no wait. Inferring idleness from repeated offers cost 4% of the p99.
+
+## Large packages: no gain
+
+354 MB for 35 of 100 peers (seed 8103) takes 463 s against a wire time of 236 s. Uplinks are 70% used, and relays take 4.1 GB to
+send each piece about twice, because the mesh spreads a piece faster than one relay repeats it. Leaving the pieces that a relay has offered to that
+relay gave 466 s, and also withholding them from other relays 454 s. A partition of the pieces among relays would need a coordinator, and was not built.
+
+## The reference storm's roofline
+
+With 250 peers, seed 8101 has a wire time of 23.0 s and a simulated p99 of 29.3 s. Uplinks idle for 2.2 s in the first 4 s, when little demand has
+started and the new files have not left the origin; for 1.7 s on the plateau, at 94%; and for 0.7 s at the end. Wire time + 4 s needs 2.3 s of those.
+A steeper pacer, remembered uplinks and the resumed window each changed the p99 of 8 storms by under 2%. The limit for each neighbor gave 1 to 4%.

@@ -4,6 +4,10 @@ package scheduler
 // slow link, concurrent requests complete no piece for seconds, and more requests would only cause packet loss.
 func (s *Scheduler) HandleServerBytes() { s.servers.deliveredAt = s.now }
 
+func (s *Scheduler) isReceivingFromServers() bool {
+	return s.now-s.servers.deliveredAt < maxFallbackDelay
+}
+
 // A server request is overtaken once its download has received overtakingFactor times its size.
 // For an overdue request, twice its size or all other pieces suffice.
 const overtakingFactor = 16

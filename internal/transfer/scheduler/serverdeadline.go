@@ -43,6 +43,8 @@ func (s *Scheduler) maintainMirrorBypass() {
 		b.suspendBypass(s.now)
 	case s.now >= b.retryAt:
 		b.endsAt = s.now + mirrorBypassTime
+		// Bytes that arrive that slowly may fill the downlink, so one request shows whether the origin is faster.
+		s.servers.isSlow = s.servers.isSlow || s.isReceivingFromServers()
 	}
 	b.progressAt = s.now
 }
