@@ -39,6 +39,7 @@ type mirrorObservation struct {
 // HandleMirrors implements [MirrorsMethod].
 func (r *Reporter) HandleMirrors(ctx context.Context, _ control.Empty, _ control.ProgressFunc) ([]Mirror, error) {
 	r.pollMirrors(ctx)
+	r.reloadPublishes()
 	return r.listMirrors(), ctx.Err()
 }
 

@@ -111,6 +111,7 @@ func (r *Reporter) HandleReport(ctx context.Context, request Request, _ control.
 		r.refreshTrackers(ctx)
 	}
 	queries.Wait()
+	r.reloadPublishes()
 	period := request.Period
 	if period <= 0 {
 		period = DefaultPeriod

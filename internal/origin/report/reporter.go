@@ -67,6 +67,8 @@ type Reporter struct {
 	// mirrors holds the last observation of each mirror that has been asked.
 	mirrors map[string]mirrorObservation
 	saveErr error
+	// publishes is the last result of Config.ListPublishes, so that the status never waits for the disk.
+	publishes []publishlog.Generation
 }
 
 // New returns a reporter that has asked no server yet.
@@ -87,6 +89,7 @@ func (r *Reporter) Run(ctx context.Context) {
 		}
 	})
 	for isRunning := true; isRunning; isRunning = notify.WaitForDelay(ctx, trackerPollInterval) {
+		r.reloadPublishes()
 		for _, link := range r.updateLinks() {
 			if link.lock.TryAcquire(1) {
 				tasks.Go(func() {
@@ -118,13 +121,22 @@ func (r *Reporter) saveAccount() error {
 	return err
 }
 
+func (r *Reporter) reloadPublishes() {
+	publishes := r.config.ListPublishes()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.publishes = publishes
+}
+
 // listPublishes returns the recent publishes, newest first. It begins with the current generation, if there is one.
 func (r *Reporter) listPublishes() []publishlog.Generation {
 	head, hasHead := r.config.Catalog.Head()
 	if !hasHead {
 		return nil
 	}
-	publishes := r.config.ListPublishes()
+	r.mutex.Lock()
+	publishes := r.publishes
+	r.mutex.Unlock()
 	for len(publishes) > 0 && publishes[0].Generation > head.Generation {
 		publishes = publishes[1:]
 	}
