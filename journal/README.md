@@ -47,6 +47,7 @@ The last column names what a later entry replaces.
 | [late-deltas](late-deltas.md) | Publishing deltas after their generation, without a head | |
 | [direct-and-sibling-deltas](direct-and-sibling-deltas.md) | Deltas for lagging machines, and between packages | |
 | [delta-patch](delta-patch.md) | Coding a package's content as a difference | |
+| [delta-format-2](delta-format-2.md) | A faster patch, opened gzip files, the generator, and memory | |
 | [delta-rebuild-speed](delta-rebuild-speed.md) | Reproducing xz output quickly | |
 | [delta-bases](delta-bases.md) | Publishing deltas, and rebuilding from installed files or a stored package | |
 | [delta-planning](delta-planning.md) | Choosing between a rebuild and a download | |
