@@ -73,7 +73,13 @@ func (p *peer) confirmWithdrawals(ctx context.Context, confirmation aptprotocol.
 		return false
 	}
 	p.heads.WaitForFirstAnswer(ctx)
-	return ctx.Err() == nil && !p.heads.IsIsolated()
+	if ctx.Err() != nil || p.heads.IsIsolated() {
+		return false
+	}
+	// A keepalive detects a silent tracker only after a minute, and without a tracker the last poll may be older.
+	ctx, cancel = context.WithTimeout(ctx, withdrawalQueryTimeout)
+	defer cancel()
+	return p.heads.Confirm(ctx) == nil
 }
 
 func (p *peer) queryMissedWithdrawals() {

@@ -53,7 +53,7 @@ type Overrides struct {
 	SignedStates [][]byte `json:"signed_states,omitempty"`
 	// ServedGeneration is read only by a peer that has lost its local state.
 	ServedGeneration uint64 `json:"served_generation,omitempty"`
-	// IsCurrent is set in the answer to [ConfirmParameter] if the peer has contact with a server. It is never saved.
+	// IsCurrent is set in the answer to [ConfirmParameter] if a server has confirmed the state. It is never saved.
 	IsCurrent bool `json:"current,omitempty"`
 }
 
