@@ -10,12 +10,12 @@ from lib import IS_CONTROL
 
 from lib.check import run_check, try_wait_until
 from lib.cluster import start_cluster
-from lib.delta import publish_packages
+from lib.delta import DELTA_TIMEOUT_ARGUMENTS, publish_packages
 from lib.package import build_version
 
 
 def check_promise():
-    with start_cluster() as cluster:
+    with start_cluster([], DELTA_TIMEOUT_ARGUMENTS) as cluster:
         for version in "1", "2":
             package = build_version(cluster.directory, "example", version, 200_000, 10_000)
             result = publish_packages(cluster, [package])

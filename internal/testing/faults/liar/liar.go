@@ -78,6 +78,9 @@ func listLiesBelow(parentPath []protoreflect.FieldDescriptor, message protorefle
 		methods := []Method{Omit, Inflate, Maximize, Randomize}
 		switch field.Kind() {
 		case protoreflect.MessageKind:
+			if field.IsMap() {
+				break // The protocols' maps have numbers as values.
+			}
 			methods = []Method{Omit, Randomize}
 			lies = append(lies, listLiesBelow(path, field.Message())...)
 		case protoreflect.BoolKind:
@@ -164,6 +167,8 @@ func (r *rewriter) rewriteField(message protoreflect.Message, field protoreflect
 	switch {
 	case r.Method == Omit:
 		message.Clear(field)
+	case field.IsMap():
+		r.rewriteMap(message, field)
 	case field.Message() != nil:
 		r.inventMessage(message, field)
 	case !field.IsList():
@@ -176,6 +181,18 @@ func (r *rewriter) rewriteField(message protoreflect.Message, field protoreflect
 			list.Set(elementIndex, r.falsifyValue(field, list.Get(elementIndex), drawNumber()))
 		}
 	}
+}
+
+// rewriteMap falsifies each value of a map field, or adds an entry if it has none.
+func (r *rewriter) rewriteMap(message protoreflect.Message, field protoreflect.FieldDescriptor) {
+	entries := message.Mutable(field).Map()
+	if entries.Len() == 0 {
+		entries.Set(r.falsifyValue(field.MapKey(), field.MapKey().Default(), drawNumber()).MapKey(), entries.NewValue())
+	}
+	entries.Range(func(key protoreflect.MapKey, value protoreflect.Value) bool {
+		entries.Set(key, r.falsifyValue(field.MapValue(), value, drawNumber()))
+		return true
+	})
 }
 
 // addValue sets a scalar field, or appends to a list of scalars.
@@ -200,7 +217,9 @@ func (r *rewriter) inventMessage(parent protoreflect.Message, field protoreflect
 	var number uint64
 	for fieldIndex := range field.Message().Fields().Len() {
 		number += 1 + rand.Uint64N(maxInventedStep)
-		if child := field.Message().Fields().Get(fieldIndex); child.Message() != nil {
+		if child := field.Message().Fields().Get(fieldIndex); child.IsMap() {
+			r.rewriteMap(message, child)
+		} else if child.Message() != nil {
 			r.inventMessage(message, child)
 		} else {
 			r.addValue(message, child, number)
