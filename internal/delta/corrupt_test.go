@@ -98,7 +98,7 @@ func testDamagedDelta(t *testing.T, encoded []byte, base Base, newDeb []byte) {
 		if !errors.Is(err, ErrCorrupt) {
 			t.Errorf("truncation at offset %d: expected error %v, actual %v", offset, ErrCorrupt, err)
 		}
-		if offset >= headerSize && offset%97 != 0 {
+		if offset >= headerSize && offset%50 != 0 {
 			continue
 		}
 		damaged := bytes.Clone(encoded)

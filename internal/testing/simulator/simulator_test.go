@@ -87,7 +87,7 @@ func TestStormFinishesMostlyFromPeers(t *testing.T) {
 }
 
 // Waiting clients also take from idle mirrors. That exceeds the limit in up to a third of the storms, which is a
-// known issue. Which ones do changes with every random choice, except for expectedFailureSeed.
+// known issue. Among the first seeds, one for each round trip, only expectedFailureSeed may do so.
 func TestStormsBesideIdleMirrorsFinishMostlyFromPeers(t *testing.T) {
 	t.Parallel()
 	const seedCount, expectedFailureSeed = 6, 1
@@ -97,6 +97,9 @@ func TestStormsBesideIdleMirrorsFinishMostlyFromPeers(t *testing.T) {
 		actual, limit := runStorm(t, seed, false)
 		if actual > limit {
 			failedSeeds = append(failedSeeds, seed)
+		}
+		if actual > limit && seed < len(stormRoundTrips) && seed != expectedFailureSeed {
+			t.Errorf("seed %d: expected at most %d server bytes, actual %d", seed, limit, actual)
 		}
 		totalBytes, totalLimit = totalBytes+actual, totalLimit+limit
 	}

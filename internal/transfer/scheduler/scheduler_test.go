@@ -89,6 +89,19 @@ func newCompleteOffer(blob index.Blob, creditKiB uint32) *sessionpb.Message {
 	}
 }
 
+func TestNeighborThatWithholdsPiecesCannotBlockABackgroundFallback(t *testing.T) {
+	r := newRecorder()
+	r.start(Download{Blob: missingBlob}, discovery.FileReply{HolderCount: 9, DownloaderCount: 9})
+	for range (backgroundFallbackDelay + maxFallbackDelay + time.Second) / time.Second {
+		r.advanceBy(time.Second)
+		r.receive(newCompleteOffer(missingBlob, 1024))
+	}
+	if len(r.requests) == 0 || !errors.Is(r.disconnectReason, ErrWithheld) {
+		t.Errorf("expected a server request and disconnect reason %v, actual %d and %v",
+			ErrWithheld, len(r.requests), r.disconnectReason)
+	}
+}
+
 func TestNeighborThatWithholdsPiecesCannotBlockFallback(t *testing.T) {
 	r := newRecorder()
 	r.StartDownload(Download{Blob: missingBlob, Demand: Demand{Client: 1}})
