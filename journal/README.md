@@ -105,6 +105,7 @@ The last column names what a later entry replaces.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [upstream](upstream.md) | `serve` and `join`: following an archive that somebody else owns | |
 | [swarm-account](swarm-account.md) | Counting each peer's figures once, and limiting false ones | |
 | [publish-cost](publish-cost.md) | A publish that costs its change | |
 | [replicas](replicas.md) | When a replica counts | |

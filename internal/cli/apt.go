@@ -15,6 +15,8 @@ import (
 	"pkgswarm/internal/format/index"
 )
 
+const gatewayFlag = "gateway"
+
 // Defaults of the Debian package.
 const (
 	defaultGatewayAddress = "127.0.0.1:9977"
@@ -34,7 +36,6 @@ func newAptCommand() *cobra.Command {
 }
 
 func newAptEnableCommand() *cobra.Command {
-	const gatewayFlag = "gateway"
 	command := &cobra.Command{
 		Use:   "enable",
 		Short: "Make apt download the distribution's files through the peer",
@@ -46,47 +47,16 @@ the settings that are not given. apt can use one swarm: to use another, run
 "apt disable" first.`,
 		Args: cobra.NoArgs,
 	}
-	flags := command.Flags()
-	resolveSystem := addAptRootFlag(command)
-	swarmPath := flags.String("swarm", defaultSwarmPath, "swarm `FILE` that lists the distribution's servers")
-	archiveURLs := flags.StringArray("archive-url", nil,
-		"use the peer for the sources with this `URL` instead of those in --swarm; repeatable")
-	gatewayAddress := flags.String(gatewayFlag, defaultGatewayAddress, "`HOST:PORT` of the peer's gateway")
-	stateDirectory := flags.String(stateDirectoryFlag, peerStateDirectory,
-		"state `DIR` of the peer, where apt finds withdrawals and the hold while the peer is stopped")
-	// selectValue returns the flag's value, unless that is a default and previous is set.
-	selectValue := func(flagName, value, previous string) string {
-		if flags.Changed(flagName) {
-			return value
-		}
-		return cmp.Or(previous, value)
-	}
+	options := addAptEnableFlags(command)
+	swarmPath := command.Flags().String("swarm", defaultSwarmPath, "swarm `FILE` that lists the distribution's servers")
 	command.RunE = func(*cobra.Command, []string) error {
-		system, err := resolveSystem()
+		system, err := options.resolveSystem()
 		if err != nil {
 			return err
 		}
-		state, err := system.ReadState(command.Context())
+		change, err := options.planChange(command, system,
+			func() (*index.Swarm, error) { return index.LoadSwarm(*swarmPath) })
 		if err != nil {
-			return err
-		}
-		settings := aptconfig.Settings{GatewayAddress: selectValue(gatewayFlag, *gatewayAddress, state.GatewayAddress)}
-		settings.StateDirectory, err = filepath.Abs(selectValue(stateDirectoryFlag, *stateDirectory,
-			state.StateDirectory))
-		if err != nil {
-			return err
-		}
-		addedURLs, swarm, err := selectArchiveURLs(state, *archiveURLs, *swarmPath)
-		if err != nil {
-			return err
-		}
-		settings.ArchiveURLs = slices.Concat(state.ArchiveURLs, addedURLs)
-		change := aptChange{
-			previous: state, previousOverrides: aptprotocol.ReadOverrides(system.LocateScripts()),
-			settings: settings, addedURLs: addedURLs, swarm: swarm,
-			overrides: aptprotocol.CopyOverrides(command.Context(), settings, aptconfig.Configuration{}.PeerTimeout()),
-		}
-		if err := change.checkSingleArchive(command.Context()); err != nil {
 			return err
 		}
 		return enableApt(command, system, change)
@@ -94,13 +64,66 @@ the settings that are not given. apt can use one swarm: to use another, run
 	return command
 }
 
-// selectArchiveURLs returns archiveURLs, or else the servers in the file at swarmPath and that file's swarm.
+// aptEnableOptions holds the flags that "apt enable" and "join" share.
+type aptEnableOptions struct {
+	resolveSystem                  func() (aptconfig.System, error)
+	archiveURLs                    *[]string
+	gatewayAddress, stateDirectory *string
+}
+
+func addAptEnableFlags(command *cobra.Command) aptEnableOptions {
+	flags := command.Flags()
+	return aptEnableOptions{
+		resolveSystem: addAptRootFlag(command),
+		archiveURLs: flags.StringArray("archive-url", nil,
+			"use the peer for the sources with this `URL` instead of the swarm's servers; repeatable"),
+		gatewayAddress: flags.String(gatewayFlag, defaultGatewayAddress, "`HOST:PORT` of the peer's gateway"),
+		stateDirectory: flags.String(stateDirectoryFlag, peerStateDirectory,
+			"state `DIR` of the peer, where apt finds withdrawals and the hold while the peer is stopped"),
+	}
+}
+
+// planChange returns a checked change, and writes nothing.
+func (o aptEnableOptions) planChange(
+	command *cobra.Command, system aptconfig.System, loadSwarm func() (*index.Swarm, error),
+) (aptChange, error) {
+	// selectValue returns the flag's value, unless that is a default and previous is set.
+	selectValue := func(flagName, value, previous string) string {
+		if command.Flags().Changed(flagName) {
+			return value
+		}
+		return cmp.Or(previous, value)
+	}
+	state, err := system.ReadState(command.Context())
+	if err != nil {
+		return aptChange{}, err
+	}
+	settings := aptconfig.Settings{GatewayAddress: selectValue(gatewayFlag, *o.gatewayAddress, state.GatewayAddress)}
+	settings.StateDirectory, err = filepath.Abs(selectValue(stateDirectoryFlag, *o.stateDirectory,
+		state.StateDirectory))
+	if err != nil {
+		return aptChange{}, err
+	}
+	addedURLs, swarm, err := selectArchiveURLs(state, *o.archiveURLs, loadSwarm)
+	if err != nil {
+		return aptChange{}, err
+	}
+	settings.ArchiveURLs = slices.Concat(state.ArchiveURLs, addedURLs)
+	change := aptChange{
+		previous: state, previousOverrides: aptprotocol.ReadOverrides(system.LocateScripts()),
+		settings: settings, addedURLs: addedURLs, swarm: swarm,
+		overrides: aptprotocol.CopyOverrides(command.Context(), settings, aptconfig.Configuration{}.PeerTimeout()),
+	}
+	return change, change.checkSingleArchive(command.Context())
+}
+
+// selectArchiveURLs returns archiveURLs, or else the result of loadSwarm and its servers.
 func selectArchiveURLs(
-	state aptconfig.State, archiveURLs []string, swarmPath string,
+	state aptconfig.State, archiveURLs []string, loadSwarm func() (*index.Swarm, error),
 ) (selectedURLs []string, swarm *index.Swarm, err error) {
 	isEnabled := len(state.ArchiveURLs) > 0
 	if len(archiveURLs) == 0 {
-		if swarm, err = index.LoadSwarm(swarmPath); err == nil {
+		if swarm, err = loadSwarm(); err == nil {
 			archiveURLs = slices.Concat(swarm.Roster.Mirrors, []string{swarm.Roster.OriginURL})
 		} else if !isEnabled {
 			return nil, nil, err

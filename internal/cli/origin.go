@@ -71,13 +71,27 @@ func newInitCommand() *cobra.Command {
 }
 
 func newOriginCommand() *cobra.Command {
-	settings := origin.Config{ScrubInterval: origin.DefaultScrubInterval}
+	var settings origin.Config
 	command := &cobra.Command{
 		Use: "origin", Short: "Run the daemon that publishes generations and supplies their first copy",
 	}
 	command.Flags().StringVar(&settings.Listen, "listen", "", "`HOST:PORT` of the HTTP server")
 	command.Flags().StringVar(&settings.ArchiveDirectory, "archive-directory", "",
 		"absolute path of the `DIR` that mirrors copy; it gets each roster change (default: the last publish's)")
+	addOriginFlags(command, &settings)
+	configureDaemon(command, &settings.StateDirectory, func(ctx context.Context, logger *slog.Logger) error {
+		if err := prepareOrigin(command, &settings, logger); err != nil {
+			return err
+		}
+		return origin.Run(ctx, settings)
+	})
+	requireFlags(command, "listen")
+	return command
+}
+
+// addOriginFlags adds the flags that origin and serve share.
+func addOriginFlags(command *cobra.Command, settings *origin.Config) {
+	settings.ScrubInterval = origin.DefaultScrubInterval
 	command.Flags().Uint64Var(&settings.RetainedGenerations, "retained-generations", origin.DefaultRetainedGenerations,
 		"keep a retired file for `N` generations")
 	command.Flags().IntVar(&settings.MaxTransfers, "max-transfers", origin.DefaultMaxTransfers,
@@ -90,24 +104,23 @@ func newOriginCommand() *cobra.Command {
 		"at the first start after rotate-key, take no roster change of the previous key, and need no majority")
 	command.Flags().BoolVar(&settings.DiscardMissedGenerations, "discard-missed-generations", false,
 		"at the first start after rotate-key, do not wait for the replicas, whose later generations then end")
-	addDeltaFlags(command, &settings)
-	configureDaemon(command, &settings.StateDirectory, func(ctx context.Context, logger *slog.Logger) error {
-		if err := checkOriginSettings(settings); err != nil {
-			return err
-		}
-		if !command.Flags().Changed(deltaThreadsFlag) {
-			coreCount := runtime.GOMAXPROCS(0)
-			settings.DeltaThreadCount = deltaworker.LimitThreadCount(coreCount, deltaworker.GenerationMemory)
-		}
-		if settings.ArchiveDirectory != "" {
-			settings.ArchiveDirectory = filepath.Clean(settings.ArchiveDirectory)
-		}
-		settings.Logger = logger
-		service.LimitHeapGrowth(service.OriginHeapGrowth)
-		return origin.Run(ctx, settings)
-	})
-	requireFlags(command, "listen")
-	return command
+	addDeltaFlags(command, settings)
+}
+
+// prepareOrigin checks and completes settings, and tunes the process for an origin.
+func prepareOrigin(command *cobra.Command, settings *origin.Config, logger *slog.Logger) error {
+	if err := checkOriginSettings(*settings); err != nil {
+		return err
+	}
+	if !command.Flags().Changed(deltaThreadsFlag) {
+		settings.DeltaThreadCount = deltaworker.LimitThreadCount(runtime.GOMAXPROCS(0), deltaworker.GenerationMemory)
+	}
+	if settings.ArchiveDirectory != "" {
+		settings.ArchiveDirectory = filepath.Clean(settings.ArchiveDirectory)
+	}
+	settings.Logger = logger
+	service.LimitHeapGrowth(service.OriginHeapGrowth)
+	return nil
 }
 
 func newArchiveWriterCommand() *cobra.Command {

@@ -36,6 +36,7 @@ func NewRootCommand() *cobra.Command {
 		Version: version,
 	}
 	addCommandGroup(root, "Peer commands:",
+		newJoinCommand(),
 		newPeerCommand(),
 		newStatusCommand(),
 		newGetCommand(),
@@ -49,6 +50,7 @@ func NewRootCommand() *cobra.Command {
 		newDoctorCommand(),
 	)
 	addCommandGroup(root, "Archive commands:",
+		newServeCommand(),
 		newInitCommand(),
 		newOriginCommand(),
 		newPublishCommand(),

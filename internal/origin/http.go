@@ -15,6 +15,7 @@ func (o *origin) newContentServer() *contentserver.Server {
 		Store: o.store, Logger: o.Logger, MaxTransfers: o.MaxTransfers, TrustedProxies: o.TrustedProxies,
 		Handlers: map[string]http.Handler{
 			index.SessionPath: transport.UpgradeHandler(o.identity, o.exchange.AddSession),
+			index.SwarmPath:   http.HandlerFunc(o.serveSwarmFile),
 		},
 		ReadState: func() *index.SignedState {
 			if !o.isStateReleased() {
@@ -30,6 +31,17 @@ func (o *origin) newContentServer() *contentserver.Server {
 		IsRecovering:   o.isRecovering, IsKnownHash: o.isKnownHash,
 		ReportMissing: func(contentHash index.Hash) bool { return o.restorer.ReportMissing(contentHash) },
 	})
+}
+
+// serveSwarmFile sends the swarm file as the origin has read it, and so in UTF-8.
+func (o *origin) serveSwarmFile(writer http.ResponseWriter, _ *http.Request) {
+	content, err := o.swarm.Encode()
+	if err != nil {
+		writer.WriteHeader(http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	_, _ = writer.Write(content) // An error means that the client has left.
 }
 
 // isKnownHash reports whether the catalog or a withdrawal names contentHash.

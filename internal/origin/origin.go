@@ -34,6 +34,7 @@ import (
 	"pkgswarm/internal/origin/report"
 	"pkgswarm/internal/origin/restore"
 	"pkgswarm/internal/origin/rostersigner"
+	"pkgswarm/internal/origin/upstream"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/replication"
 	"pkgswarm/internal/storage/catalog"
@@ -58,6 +59,11 @@ type Config struct {
 	ArchiveDirectory string
 	// Listen is the HOST:PORT of the HTTP server.
 	Listen string
+	// Listener, unless nil, replaces Listen.
+	Listener net.Listener
+	// Upstream, unless nil, is an archive whose releases the origin publishes by itself. The origin sets its
+	// Directory, Publish and Logger.
+	Upstream *upstream.Config
 	// RetainedGenerations is how many generations a retired file is kept. Zero selects the default.
 	RetainedGenerations uint64
 	// MaxTransfers limits the concurrent HTTP transfers. Zero selects the default.
@@ -102,6 +108,8 @@ type origin struct {
 	peerSource   *restore.PeerSource
 	rosterSigner rostersigner.Signer
 	reporter     *report.Reporter
+	// follower is nil without Upstream.
+	follower *upstream.Follower
 
 	// generationLock is held to change the catalog or to collect garbage. It guards the next three fields.
 	generationLock *semaphore.Weighted
@@ -160,11 +168,16 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w: restore the key from a backup, or replace it with 'pkgswarm rotate-key'", err)
 	}
-	listener, err := service.Listen(o.Listen)
-	if err != nil {
-		return err
+	listener := o.Listener
+	if listener == nil {
+		if listener, err = service.Listen(o.Listen); err != nil {
+			return err
+		}
 	}
 	defer listener.Close()
+	if err := o.openFollower(); err != nil {
+		return err
+	}
 	o.catalog, err = catalog.Open(o.joinPath(catalogFileName))
 	if err != nil {
 		return err
@@ -247,6 +260,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop, o.runRemovalLoop,
 		o.runCollectionLoop, o.restorer.Run, o.runScrubLoop, o.deltas.Run,
 		o.runDeltaPlanLoop, o.lateDeltas.Run, o.archive.RunRefreshLoop, o.replicas.Run, o.reporter.Run,
+		o.runFollower,
 	}
 	group.Go(func() error { return o.runReleaseAttempts(ctx) })
 	for _, runLoop := range loops {

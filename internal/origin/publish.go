@@ -46,6 +46,8 @@ type PublishRequest struct {
 	AllowOlderDate []string `json:"allow_older_date,omitempty"`
 	// AllowExpired names the suites whose Valid-Until may have passed.
 	AllowExpired []string `json:"allow_expired,omitempty"`
+	// IsPartial accepts a listed index of which the archive has no form. apt takes it from its mirror.
+	IsPartial bool `json:"-"`
 }
 
 // ChangeSummary counts the changes of a generation.
@@ -282,7 +284,7 @@ func (p *publication) importArchive(ctx context.Context) (*archive.Archive, map[
 	encoder := p.importer.NewPatchEncoder()
 	source, err := archive.Read(ctx, p.request.ArchiveDirectory, archive.Options{
 		Contents: p.importer, Cache: p.hashCache, Keyring: p.request.Keyring, KeyringContent: p.request.KeyringContent,
-		Listings: &p.listingCache, OnIndex: encoder.StartIndex,
+		Listings: &p.listingCache, OnIndex: encoder.StartIndex, IsPartial: p.request.IsPartial,
 		ReadClockRange: func() (earliest, latest time.Time, clockNote string) {
 			clock := p.readClockRange()
 			return clock.Earliest, clock.Latest, clock.Note

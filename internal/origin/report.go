@@ -21,7 +21,7 @@ func (o *origin) createReporter(swarmAccount *account.Account) error {
 				IsSynchronized:        o.statistics.isSynchronized.Load(),
 				ConflictingGeneration: o.states.ConflictingGeneration(),
 				LostFileCount:         o.restorer.LostFiles().Count, StoreBytes: o.store.UsedBytes(),
-				Copies: o.replicas.ReadStatus(),
+				Copies: o.replicas.ReadStatus(), UpstreamFindings: o.follower.CheckSuites(),
 			}
 		},
 	})

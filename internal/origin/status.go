@@ -8,6 +8,7 @@ import (
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/origin/report"
 	"pkgswarm/internal/origin/restore"
+	"pkgswarm/internal/origin/upstream"
 	"pkgswarm/internal/replication"
 )
 
@@ -40,6 +41,8 @@ type Status struct {
 	restore.LostFiles
 	replication.Status
 	Report report.Metrics `json:"report"`
+	// Upstream is nil unless the origin follows one.
+	Upstream *upstream.Status `json:"upstream,omitempty"`
 }
 
 // statistics holds the mutable values of a [Status].
@@ -75,5 +78,6 @@ func (o *origin) buildStatus(context.Context, control.Empty, control.ProgressFun
 		LostFiles:             o.restorer.LostFiles(),
 		Status:                o.replicas.ReadStatus(),
 		Report:                o.reporter.ReadMetrics(),
+		Upstream:              o.follower.ReadStatus(),
 	}, nil
 }

@@ -51,7 +51,9 @@ type Config struct {
 	SwarmPath      string
 	KeyPath        string
 	// Listen is HOST:PORT or [service.ActivatedAddress].
-	Listen                   string
+	Listen string
+	// Listener, unless nil, replaces Listen.
+	Listener                 net.Listener
 	MaxConnections           uint
 	MaxConnectionsPerAddress uint
 	Logger                   *slog.Logger
@@ -104,9 +106,11 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	listener, err := service.Listen(config.Listen)
-	if err != nil {
-		return err
+	listener := config.Listener
+	if listener == nil {
+		if listener, err = service.Listen(config.Listen); err != nil {
+			return err
+		}
 	}
 	s.logger.Info("tracker is listening", "address", listener.Addr(), "generation", s.state.Load().Version().Generation)
 	return s.serveListener(ctx, listener, config)

@@ -106,6 +106,13 @@ groups:
         annotations:
           summary: "{{ $labels.url }} lags by {{ $value | humanizeDuration }}. Tell its operator, or run pkgswarm roster remove-mirror."
 
+      - alert: PkgswarmUpstreamNotFollowed
+        expr: pkgswarm_origin_upstream_errors > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "serve cannot publish the upstream's release of {{ $value }} suites. Run pkgswarm doctor there."
+
       - alert: PkgswarmSlowSpread
         expr: pkgswarm_origin_report_current_peer_count < 0.9 * pkgswarm_origin_report_online_peer_count
         for: 1h

@@ -53,7 +53,8 @@ func RunChecks(ctx context.Context, stateDirectory, swarmPath string, system apt
 		message := "only root and the daemon's user can ask the daemon of " + stateDirectory
 		return []Finding{{"daemon", Failure, message, `run "sudo pkgswarm doctor"`}}
 	case err != nil && role != peerRole:
-		return []Finding{{"daemon", Failure, err.Error(), formatRestartFix(role)}, checkDisk(stateDirectory, role)}
+		fix := formatRestartFix(selectUnitName(stateDirectory, role))
+		return []Finding{{"daemon", Failure, err.Error(), fix}, checkDisk(stateDirectory, role)}
 	case role == originRole:
 		return checkOrigin(ctx, stateDirectory)
 	case role == trackerRole:

@@ -40,6 +40,14 @@ func DetectRole(stateDirectory string) string {
 	return peerRole
 }
 
+// selectUnitName returns the end of the name of the systemd unit that runs role in stateDirectory.
+func selectUnitName(stateDirectory, role string) string {
+	if _, err := os.Stat(filepath.Join(stateDirectory, origin.UpstreamDirectoryName)); err == nil {
+		return "serve"
+	}
+	return role
+}
+
 // checkOrigin examines the origin that uses stateDirectory, and through it the whole swarm.
 func checkOrigin(ctx context.Context, stateDirectory string) (findings []Finding) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
@@ -47,7 +55,7 @@ func checkOrigin(ctx context.Context, stateDirectory string) (findings []Finding
 	request := report.Request{RefreshesTrackers: true, RefreshesMirrors: true}
 	result, err := control.Call[report.Report](ctx, stateDirectory, monitoring.ReportMethod, request, nil)
 	if err != nil {
-		return []Finding{{"daemon", Failure, err.Error(), formatRestartFix(originRole)}}
+		return []Finding{{"daemon", Failure, err.Error(), formatRestartFix(selectUnitName(stateDirectory, originRole))}}
 	}
 	for _, finding := range result.Findings {
 		findings = append(findings, Finding(finding))

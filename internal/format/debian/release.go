@@ -25,6 +25,8 @@ type Release struct {
 	// DateError is set if Date is malformed, which apt treats as absent.
 	DateError     error
 	Architectures []string
+	// HasByHashPaths is the field Acquire-By-Hash.
+	HasByHashPaths bool
 	// Files lists the suite's index files that have a SHA-256 or SHA-512 hash, relative to the suite's directory.
 	Files []File
 }
@@ -42,12 +44,12 @@ func ReadRelease(content io.Reader) (*Release, error) {
 		return nil, err
 	}
 	var release *Release
-	fieldNames := []string{"Date", "Valid-Until", "Architectures", "SHA256", "SHA512", "SHA1", "MD5Sum"}
+	fieldNames := []string{"Date", "Valid-Until", "Architectures", "SHA256", "SHA512", "SHA1", "MD5Sum", "Acquire-By-Hash"}
 	err = scanParagraphs(bytes.NewReader(text), fieldNames, func(values [][]byte) (err error) {
 		if release != nil {
 			return nil // apt reads only the first paragraph.
 		}
-		release = &Release{Architectures: strings.Fields(string(values[2]))}
+		release = &Release{Architectures: strings.Fields(string(values[2])), HasByHashPaths: string(values[7]) == "yes"}
 		release.Date, release.DateError = parseDate(string(values[0]))
 		release.ValidUntil, err = parseDate(string(values[1]))
 		if err != nil {

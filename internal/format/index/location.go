@@ -7,6 +7,8 @@ const MetadataDirectory = ".pkgswarm"
 const (
 	// StatePath holds the encoded signed state.
 	StatePath = MetadataDirectory + "/state"
+	// SwarmPath holds the swarm file. Only the origin serves it.
+	SwarmPath = MetadataDirectory + "/swarm.toml"
 	// SessionPath upgrades an HTTP connection to a peer session. Only the origin serves it.
 	SessionPath = MetadataDirectory + "/session"
 )

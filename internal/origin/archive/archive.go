@@ -52,6 +52,8 @@ type Options struct {
 	// signed each suite, and each file must have every listed hash, not only the SHA-256 one.
 	Keyring        string
 	KeyringContent []byte
+	// IsPartial omits each listed index that has no form on disk, instead of refusing the archive.
+	IsPartial bool
 	// ReadClockRange returns two times at which each signature must be valid, and a suffix for the error.
 	ReadClockRange func() (earliest, latest time.Time, clockNote string)
 	// OnIndex is called concurrently for each uncompressed apt index, once it is imported.

@@ -48,6 +48,9 @@ func (r *reader) checkSuites(ctx context.Context, suites []suite) error {
 
 func (r *reader) checkIndex(ctx context.Context, current *aptIndex) error {
 	source := r.selectSource(current)
+	if source.Path == "" && r.IsPartial {
+		return nil
+	}
 	// A damaged compressed form is reported as such before it is decompressed.
 	slices.SortFunc(current.forms, func(left, right debian.File) int { return strings.Compare(right.Path, left.Path) })
 	var uncompressed *File
@@ -77,7 +80,7 @@ func (r *reader) checkIndex(ctx context.Context, current *aptIndex) error {
 	if uncompressed != nil && isUsedUncompressed(current.path) {
 		r.OnIndex(current.path, uncompressed.Blob)
 	}
-	if !isPoolIndex(current.path) {
+	if !IsPoolIndex(current.path) {
 		return nil
 	}
 	if uncompressed == nil {

@@ -22,8 +22,8 @@ type poolReference struct {
 	listingPath  string
 }
 
-// isPoolIndex reports whether filePath is a form of a Packages or Sources file.
-func isPoolIndex(filePath string) bool {
+// IsPoolIndex reports whether filePath is a form of a Packages or Sources file.
+func IsPoolIndex(filePath string) bool {
 	name := path.Base(debian.TrimCompression(filePath))
 	return name == "Packages" || name == "Sources"
 }
@@ -49,7 +49,7 @@ func (r *reader) readPoolIndex(ctx context.Context, source dirscan.File, uncompr
 func (r *reader) checkPoolFiles(ctx context.Context, content io.Reader, listingPath string) error {
 	hashers, ctx := errgroup.WithContext(ctx)
 	hashers.SetLimit(runtime.GOMAXPROCS(0))
-	readErr := readPoolFiles(content, listingPath, func(listed debian.File, section string) error {
+	readErr := ReadPoolFiles(content, listingPath, func(listed debian.File, section string) error {
 		fileIndex, err := r.findListed(listed, "the index")
 		if err != nil {
 			return err
@@ -62,8 +62,8 @@ func (r *reader) checkPoolFiles(ctx context.Context, content io.Reader, listingP
 	return cmp.Or(hashers.Wait(), readErr)
 }
 
-// readPoolFiles calls visit for each file that a Packages or Sources file lists.
-func readPoolFiles(content io.Reader, listingPath string, visit func(listed debian.File, section string) error) error {
+// ReadPoolFiles calls visit for each file that a Packages or Sources file lists.
+func ReadPoolFiles(content io.Reader, listingPath string, visit func(listed debian.File, section string) error) error {
 	if path.Base(debian.TrimCompression(listingPath)) == "Sources" {
 		return debian.ReadSources(
 			content,

@@ -64,7 +64,7 @@ func (r *reader) readSuites(ctx context.Context, distsIndexes []int) ([]suite, e
 func (r *reader) checkSuiteCoverage(suites []suite, distsIndexes []int) error {
 	for _, fileIndex := range distsIndexes {
 		filePath := r.tree.Files[fileIndex].Path
-		if len(suites) > 0 && !isPoolIndex(filePath) {
+		if len(suites) > 0 && !IsPoolIndex(filePath) {
 			continue
 		}
 		if !slices.ContainsFunc(suites, func(s suite) bool { return strings.HasPrefix(filePath, s.directory+"/") }) {

@@ -34,7 +34,7 @@ func (l *findingList) addProblem(check string, severity monitoring.Severity, mes
 
 // checkHealth judges the swarm. A failure prevents a publish.
 func (r *Reporter) checkHealth(origin Origin, report Report) []monitoring.Finding {
-	var findings findingList
+	findings := findingList(origin.UpstreamFindings)
 	if origin.ConflictingGeneration != 0 {
 		findings.addProblem("heads", monitoring.Failure,
 			fmt.Sprintf("two heads have generation %d", origin.ConflictingGeneration),

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/daemon/monitoring"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/origin/account"
@@ -38,6 +39,7 @@ type Origin struct {
 	LostFileCount         int
 	StoreBytes            int64
 	Copies                replication.Status
+	UpstreamFindings      []monitoring.Finding
 }
 
 // Config holds the dependencies of a [Reporter].

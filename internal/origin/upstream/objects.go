@@ -1,0 +1,154 @@
+package upstream
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
+)
+
+var errWrongContent = errors.New("the content does not have the listed size and hash")
+
+// objectName is the hexadecimal SHA-256 hash of a file, or its SHA-512 hash if only that is listed.
+type objectName string
+
+// fileSet maps archive paths to their content.
+type fileSet map[string]objectName
+
+func formatObjectName(file debian.File) (objectName, error) {
+	if file.SHA256 != (index.Hash{}) {
+		return objectName(file.SHA256.String()), nil
+	}
+	if decoded, err := hex.DecodeString(file.SHA512); err == nil && len(decoded) == sha512.Size {
+		return objectName(hex.EncodeToString(decoded)), nil
+	}
+	return "", fmt.Errorf("%s: %w: apt requires a SHA256 or SHA512 hash", file.Path, debian.ErrMalformed)
+}
+
+// copyVerified copies content to output, and returns errWrongContent unless it is the object's.
+func (n objectName) copyVerified(output io.Writer, content io.Reader) error {
+	hasher := sha256.New()
+	if len(n) == hex.EncodedLen(sha512.Size) {
+		hasher = sha512.New()
+	}
+	if _, err := io.Copy(io.MultiWriter(output, hasher), content); err != nil {
+		return err
+	}
+	if hex.EncodeToString(hasher.Sum(nil)) != string(n) {
+		return errWrongContent
+	}
+	return nil
+}
+
+// objectDirectory holds verified, durable files under their [objectName].
+type objectDirectory string
+
+func (d objectDirectory) formatPath(name objectName) string {
+	return filepath.Join(string(d), string(name))
+}
+
+func (d objectDirectory) hasObject(name objectName) bool {
+	_, err := os.Lstat(d.formatPath(name))
+	return err == nil
+}
+
+func (d objectDirectory) hasObjects(files fileSet) bool {
+	for _, name := range files {
+		if !d.hasObject(name) {
+			return false
+		}
+	}
+	return true
+}
+
+// writeObject reads at most one byte beyond size.
+func (d objectDirectory) writeObject(name objectName, content io.Reader, size int64) error {
+	return durable.WriteStream(d.formatPath(name), 0o644, func(output io.Writer) error {
+		return name.copyVerified(output, io.LimitReader(content, size+1))
+	})
+}
+
+// removeIfCorrupt reports whether it has removed the object.
+func (d objectDirectory) removeIfCorrupt(name objectName) bool {
+	file, err := os.Open(d.formatPath(name))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return name.copyVerified(io.Discard, file) != nil && os.Remove(file.Name()) == nil
+}
+
+// removeOthers removes the objects that none of sets has. It leaves the temporary files of running writes.
+func (d objectDirectory) removeOthers(sets ...fileSet) error {
+	isKept := map[objectName]bool{}
+	for _, files := range sets {
+		for _, name := range files {
+			isKept[name] = true
+		}
+	}
+	entries, err := os.ReadDir(string(d))
+	for _, entry := range entries {
+		if name := objectName(entry.Name()); !isKept[name] && !strings.HasPrefix(entry.Name(), ".") {
+			err = cmp.Or(err, os.Remove(d.formatPath(name)))
+		}
+	}
+	return err
+}
+
+// linkTree makes root contain exactly files, as hard links, and the origin's metadata. An unchanged path keeps its
+// link, so that a publish does not read it again. Nothing is synced, because each publish follows a call.
+func (d objectDirectory) linkTree(root string, files fileSet) error {
+	isLinked := map[string]bool{}
+	var directories []string
+	err := fs.WalkDir(os.DirFS(root), ".", func(filePath string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil || filePath == ".":
+			return err
+		case filePath == index.MetadataDirectory:
+			return fs.SkipDir
+		case entry.IsDir():
+			directories = append(directories, filePath)
+			return nil
+		}
+		if name, isListed := files[filePath]; isListed {
+			actual, actualErr := entry.Info()
+			expected, expectedErr := os.Lstat(d.formatPath(name))
+			if actualErr == nil && expectedErr == nil && os.SameFile(actual, expected) {
+				isLinked[filePath] = true
+				return nil
+			}
+		}
+		return os.Remove(filepath.Join(root, filePath))
+	})
+	if err != nil {
+		return err
+	}
+	for _, directory := range slices.Backward(directories) {
+		_ = os.Remove(filepath.Join(root, directory)) // It fails unless the directory is empty.
+	}
+	for filePath, name := range files {
+		if isLinked[filePath] {
+			continue
+		}
+		linkPath := filepath.Join(root, filePath)
+		if err := os.MkdirAll(filepath.Dir(linkPath), 0o755); err != nil {
+			return err
+		}
+		if err := os.Link(d.formatPath(name), linkPath); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// downloadStallTimeout exceeds the pool's, because a [Downloader] has no other server.
+const downloadStallTimeout = 30 * time.Second
+
+// Downloader reads whole files of one server, with the pool's rules for stalls, proxies and redirects. The caller
+// verifies them. An https server may not redirect to http.
+type Downloader struct {
+	server *server
+	client *client
+}
+
+// NewDownloader refuses a serverURL with credentials, a query or a fragment.
+func NewDownloader(serverURL string) (*Downloader, error) {
+	if err := CheckPublicURL(serverURL); err != nil {
+		return nil, err
+	}
+	server, err := newServer(0, serverURL)
+	if err != nil {
+		return nil, err
+	}
+	return &Downloader{server, newClient(downloadStallTimeout, classifyServerAddress, http.ProxyFromEnvironment)}, nil
+}
+
+// CheckPublicURL returns an error unless serverURL is an http or https URL without a part that may hold a secret.
+// The error does not repeat serverURL.
+func CheckPublicURL(serverURL string) error {
+	const expectation = "expected http://HOST[/PATH] or https://HOST[/PATH]"
+	switch parsed, err := url.Parse(serverURL); {
+	case err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https":
+		return fmt.Errorf("the URL is invalid: %s", expectation)
+	case parsed.User != nil:
+		return fmt.Errorf("the URL has credentials, but a swarm and its URLs are public: %s", expectation)
+	case parsed.RawQuery != "" || parsed.Fragment != "":
+		return fmt.Errorf("the URL has a query or a fragment: %s", expectation)
+	}
+	return nil
+}
+
+// OpenFile returns the content at filePath, or an error that wraps [ErrNotFound] if the server lacks it.
+// isMutable makes caches revalidate their copy.
+func (d *Downloader) OpenFile(ctx context.Context, filePath string, isMutable bool) (io.ReadCloser, error) {
+	request := httpRequest{
+		method: http.MethodGet, url: d.server.formatURL(filePath), header: http.Header{},
+		stallTimeout: downloadStallTimeout, requiresTLS: d.server.baseURL.Scheme == "https",
+	}
+	if isMutable {
+		request.header.Set("Cache-Control", "max-age=0")
+	}
+	response, err := d.client.sendRequest(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// Close closes the idle connections.
+func (d *Downloader) Close() { d.client.closeIdleConnections() }
