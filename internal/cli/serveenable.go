@@ -83,13 +83,15 @@ func saveChangedFlags(flags *pflag.FlagSet, path string) error {
 	if err := durable.MkdirAllPublic(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return durable.WriteFile(path, append([]byte("# \"pkgswarm serve enable\" replaces this file.\n"), content...), 0o644)
+	const comment = "# \"pkgswarm serve enable\" replaces this file.\n"
+	return durable.WriteFile(path, append([]byte(comment), content...), 0o644)
 }
 
 // waitForFirstCheck returns the errors of the service's first attempts, which reveal a wrong URL, suite or keyring.
 func waitForFirstCheck(ctx context.Context) error {
 	for deadline := time.Now().Add(firstCheckTimeout); time.Now().Before(deadline); {
-		status, err := control.Call[origin.Status](ctx, originStateDirectory, control.StatusMethod, control.Empty{}, nil)
+		status, err := control.Call[origin.Status](ctx, originStateDirectory, control.StatusMethod,
+			control.Empty{}, nil)
 		switch {
 		case err != nil:
 			return err

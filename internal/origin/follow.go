@@ -73,7 +73,8 @@ func (o *origin) publishUpstream(ctx context.Context, archiveDirectory string, r
 	if err := o.updateUpstreamMirror(ctx); err != nil {
 		return fmt.Errorf("add the upstream to the mirrors: %w", err)
 	}
-	// The follower verifies each signature on arrival. With a keyring here, one suite of a replaced key would block all.
+	// The follower verifies each signature on arrival. With a keyring here, one suite that has the signature of a
+	// replaced key would block the others.
 	_, err := o.publishArchive(ctx, PublishRequest{
 		ArchiveDirectory: archiveDirectory, AllowExpired: retainedSuites, IsPartial: true,
 	}, func(control.Progress) {})

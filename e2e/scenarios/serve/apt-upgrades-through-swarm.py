@@ -3,7 +3,8 @@
 
 Trigger: the upstream has two architectures, of which one is selected. It releases again while `serve` is killed.
 Expected: `serve` requests each selected package once and no other. apt gets the selected packages from its peer, and
-the other architecture from the upstream. Retired packages leave the copy. The control does not kill `serve`.
+the other architecture from the upstream. Retired packages leave the copy. A machine that joins while the upstream
+is down works too. The control does not kill `serve`.
 """
 from lib import IS_CONTROL
 
@@ -36,9 +37,13 @@ def check_promise():
         old_package = (site.archive.directory / "pool/main/changed_1_amd64.deb").read_bytes()
         wait_until(lambda: all(path.read_bytes() != old_package for path in (site.serve.state_directory / "upstream/objects").iterdir()),
                    "the retired package leaves the copy")
-        actual = (update.returncode, download.returncode, serve_requests, site.list_package_requests(is_from_apt=True),
+        site.upstream.intercept = lambda handler: handler.send_content(503, b"")
+        late = site.create_machine("late", 'APT::Architectures { "amd64"; }; Acquire::Retries "0";')
+        site.join_machine(late)
+        results = [update, download, late.update_lists(), late.run_program("apt-get", "download", "changed=2+b1", cwd=late.directory)]
+        actual = ([result.returncode for result in results], serve_requests, site.list_package_requests(is_from_apt=True),
                   site.serve.get_roster()["mirrors"])
-        expected = (0, 0, [f"pool/main/{name}_amd64.deb" for name in ("changed_1", "changed_2+b1", "kept_1")],
+        expected = ([0] * 4, [f"pool/main/{name}_amd64.deb" for name in ("changed_1", "changed_2+b1", "kept_1")],
                     ["pool/main/foreign_1_i386.deb"], [site.upstream.url])
         return actual == expected, f"exit codes, requests of serve and of apt, mirrors: expected {expected}, actual {actual}"
 

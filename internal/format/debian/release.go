@@ -44,7 +44,9 @@ func ReadRelease(content io.Reader) (*Release, error) {
 		return nil, err
 	}
 	var release *Release
-	fieldNames := []string{"Date", "Valid-Until", "Architectures", "SHA256", "SHA512", "SHA1", "MD5Sum", "Acquire-By-Hash"}
+	fieldNames := []string{
+		"Date", "Valid-Until", "Architectures", "SHA256", "SHA512", "SHA1", "MD5Sum", "Acquire-By-Hash",
+	}
 	err = scanParagraphs(bytes.NewReader(text), fieldNames, func(values [][]byte) (err error) {
 		if release != nil {
 			return nil // apt reads only the first paragraph.

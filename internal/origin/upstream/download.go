@@ -62,9 +62,9 @@ func (f *Follower) downloadRelease(ctx context.Context, s *suite, release *signe
 	if err := parallel.ForEachLimited(ctx, maxDownloadCount, indexes, d.downloadIndex); err != nil {
 		return nil, err
 	}
-	f.mutex.Lock()
+	f.retentionMutex.Lock()
 	s.pendingFiles = maps.Clone(d.files)
-	f.mutex.Unlock()
+	f.retentionMutex.Unlock()
 	return d.files, d.downloadPool(ctx)
 }
 

@@ -61,7 +61,9 @@ type Follower struct {
 
 	// publishMutex is held from a change of archive/ until the suite's record matches the result of the publish.
 	publishMutex sync.Mutex
-	// mutex guards the mutable fields of suites. An object is removed only while it is held.
+	// retentionMutex guards each pendingFiles, and is held to change a record or to remove unused objects.
+	retentionMutex sync.Mutex
+	// mutex guards each record and the results of the attempts. It is taken last, and never held during I/O.
 	mutex sync.Mutex
 }
 
@@ -84,7 +86,7 @@ type suite struct {
 	// pendingFiles protects the objects of an incomplete release.
 	pendingFiles fileSet
 	hasAttempted bool
-	successTime  time.Time
+	attemptTime  time.Time
 	lastErr      error
 }
 
@@ -214,9 +216,11 @@ func (f *Follower) publishSuite(ctx context.Context, s *suite, record suiteRecor
 		return err
 	}
 	s.refusedFiles = nil
+	f.retentionMutex.Lock()
 	f.mutex.Lock()
 	s.record, s.pendingFiles = record, fileSet{}
 	f.mutex.Unlock()
+	f.retentionMutex.Unlock()
 	encoded, err := json.Marshal(record)
 	if err == nil {
 		err = durable.WriteFile(f.formatRecordPath(s), encoded, 0o644)
@@ -252,21 +256,21 @@ func (f *Follower) publishFiles(ctx context.Context, files fileSet, retainedSuit
 
 // protectFiles keeps the objects of files until s has a complete list of its next release.
 func (f *Follower) protectFiles(s *suite, files fileSet) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	f.retentionMutex.Lock()
+	defer f.retentionMutex.Unlock()
 	maps.Copy(s.pendingFiles, files)
 }
 
 // finishAttempt records err, and removes the objects that no suite needs.
 func (f *Follower) finishAttempt(s *suite, err error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if err == nil {
-		s.successTime = time.Now()
-	} else if s.lastErr == nil || s.lastErr.Error() != err.Error() {
+	if err != nil && (s.lastErr == nil || s.lastErr.Error() != err.Error()) {
 		f.config.Logger.Warn("upstream release is not published; retrying", "suite", s.name, "error", err)
 	}
-	s.hasAttempted, s.lastErr = true, err
+	f.retentionMutex.Lock()
+	defer f.retentionMutex.Unlock()
+	f.mutex.Lock()
+	s.hasAttempted, s.attemptTime, s.lastErr = true, time.Now(), err
+	f.mutex.Unlock()
 	var keptSets []fileSet
 	for _, other := range f.suites {
 		// Until its first attempt has ended, the objects that a suite downloaded before a restart are unknown.

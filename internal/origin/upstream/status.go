@@ -74,7 +74,7 @@ func (f *Follower) CheckSuites() (findings []monitoring.Finding) {
 		default:
 			finding.Severity = monitoring.OK
 			finding.Message = fmt.Sprintf("%s: the release of %s is published; last checked at %s",
-				s.name, s.record.Date.Format(time.RFC1123), s.successTime.UTC().Format("15:04:05 MST"))
+				s.name, s.record.Date.Format(time.RFC1123), s.attemptTime.UTC().Format("15:04:05 MST"))
 		}
 		findings = append(findings, finding)
 	}
