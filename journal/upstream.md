@@ -42,11 +42,13 @@ The suite of 8 January 2027, `main`, amd64, copied unchanged to a loopback serve
 | apt with amd64, i386 and `deb-src` | Its only requests to the upstream: `InRelease`, `Sources` and the i386 `Packages` |
 | `apt-get download` of all 38 packages on two machines | Exit code 0; apt requested no package from the upstream |
 
-| Upstream's rate | First machine | Second machine | Its bytes from the first |
+| Upstream | First machine | Second machine | Its bytes from the first |
 |---|---|---|---|
-| Unlimited | under 1 s | under 1 s | 0.2 of 28.4 MB |
+| Unlimited rate | under 1 s | under 1 s | 0.2 of 28.4 MB |
 | 20 Mbit/s | 12 s | 1 s | 25.0 of 28.4 MB |
+| Unlimited, with a signed mirror rate of 1 Mbit/s | under 1 s | 1 s | 28.3 of 28.4 MB |
+| Removed from the mirrors | 1 s, all from the origin | 1 s | 28.4 of 28.4 MB |
 
 **Open:** the first machine took every package from the upstream, also at 20 Mbit/s, although the origin was idle and had them.
 The scheduler treats the upstream as any mirror, and spares the origin. Where `serve` is on the machines' LAN, that sends a
-second copy over the WAN link. The prefetch after a publish was not measured.
+second copy over the WAN link, unless the operator removes the mirror. The prefetch after a publish was not measured.
