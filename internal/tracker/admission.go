@@ -91,7 +91,7 @@ func (a *admission) acquireSlot(ctx context.Context, acknowledge func()) error {
 	a.queueLength.Add(1)
 	defer a.queueLength.Add(-1)
 	// A select with a timer would put each announce that is acknowledged at the end of the queue.
-	defer repeatUntilStopped(trackerwire.ResponseTimeout/4, acknowledge)()
+	defer repeatUntilStopped(trackerwire.ResponseTimeout/2, acknowledge)()
 	select {
 	case a.slots <- struct{}{}:
 		return nil

@@ -84,8 +84,8 @@ func TestQueuedAnnounceIsAcknowledgedBeforeThePeerTimesOut(t *testing.T) {
 		testcheck.RequireNoError(t, a.acquireSlot(t.Context(), acknowledge))
 		time.AfterFunc(2*trackerwire.ResponseTimeout+time.Millisecond, a.releaseSlot)
 		testcheck.RequireNoError(t, a.acquireSlot(t.Context(), acknowledge))
-		if actual := acknowledgementCount.Load(); actual != 8 {
-			t.Errorf("acknowledgements of an announce that waits for two timeouts: expected 8, actual %d", actual)
+		if actual := acknowledgementCount.Load(); actual != 4 {
+			t.Errorf("acknowledgements of an announce that waits for two timeouts: expected 4, actual %d", actual)
 		}
 	})
 }

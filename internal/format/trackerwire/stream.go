@@ -74,25 +74,46 @@ func (s *Stream) Send(message proto.Message, maxDelay time.Duration) {
 		s.closeLocked(fmt.Errorf("send queue of %d bytes exceeds the limit %d", len(s.queue), s.queueSizeLimit))
 		return
 	}
-	flushAt := time.Now().Add(maxDelay)
-	if s.isFlushing || (!s.flushAt.IsZero() && !flushAt.Before(s.flushAt)) {
-		return
-	}
-	s.flushAt = flushAt
-	if s.flushTimer == nil {
-		s.flushTimer = time.AfterFunc(maxDelay, s.flushQueue)
-	} else {
-		s.flushTimer.Reset(maxDelay)
-	}
-}
-
-func (s *Stream) flushQueue() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if s.isFlushing {
 		return
 	}
-	s.isFlushing, s.flushAt = true, time.Time{}
+	if maxDelay <= 0 {
+		s.isFlushing = true
+		go s.flushQueue()
+		return
+	}
+	flushAt := time.Now().Add(maxDelay)
+	switch {
+	case s.flushTimer == nil:
+		s.flushTimer = time.AfterFunc(maxDelay, s.handleFlushTimer)
+	case s.flushAt.IsZero():
+		s.flushTimer.Reset(maxDelay)
+	case flushAt.Before(s.flushAt):
+		// Resetting a pending timer to an earlier time makes the runtime scan all timers, one for each connection.
+		s.flushTimer.Stop()
+		s.flushTimer = time.AfterFunc(maxDelay, s.handleFlushTimer)
+	default:
+		return
+	}
+	s.flushAt = flushAt
+}
+
+func (s *Stream) handleFlushTimer() {
+	s.mu.Lock()
+	// A timer that Send has just replaced may get here too. It writes the messages of its successor early.
+	s.flushAt = time.Time{}
+	isDue := !s.isFlushing && len(s.queue) > 0
+	s.isFlushing = s.isFlushing || isDue
+	s.mu.Unlock()
+	if isDue {
+		s.flushQueue()
+	}
+}
+
+// flushQueue is called by whoever has set isFlushing.
+func (s *Stream) flushQueue() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for len(s.queue) > 0 {
 		batch := s.queue
 		s.queue = nil

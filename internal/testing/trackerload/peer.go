@@ -165,7 +165,7 @@ func (p *peer) replayAnnounces(ctx context.Context, start, end time.Time) {
 		if scheduledAt.After(end) || testbed.SleepUntil(ctx, scheduledAt) != nil {
 			return
 		}
-		isAwaited := p.machine.WaitStart <= recorded.Time && recorded.Time < p.machine.WaitEnd
+		isAwaited := p.machine.WaitStart <= recorded.Time && recorded.Time < p.machine.WaitEnd && !recorded.IsBackground
 		p.sendRecorded(recorded.Announce, pendingAnnounce{scheduledAt: scheduledAt, isAwaited: isAwaited})
 	}
 }

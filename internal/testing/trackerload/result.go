@@ -24,7 +24,7 @@ type Result struct {
 	// HeadDeliverySeconds runs from the start of the publish until the last peer has the head.
 	HeadDeliverySeconds float64 `json:"head_delivery_seconds"`
 
-	// Awaited covers the announces of peers while their client waits, and Background the others.
+	// Awaited covers the announces for a client that waits, and Background the others.
 	Awaited    Latencies `json:"awaited"`
 	Background Latencies `json:"background"`
 	// UnansweredCount counts the announces that lacked a reply at the end.

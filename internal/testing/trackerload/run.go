@@ -36,7 +36,9 @@ const (
 )
 
 const (
-	connectRate = 8000
+	// Peers connect at connectRatePerCore for each core of the trackers, which keeps these from being busy.
+	connectRatePerCore = 450
+	maxConnectRate     = 8000
 	// spareDescriptorCount covers reachability tests and failovers.
 	spareDescriptorCount = 1000
 	generatorGCPercent   = 200
@@ -174,9 +176,12 @@ func (r *run) connectPeers(ctx context.Context, tasks *sync.WaitGroup, roster []
 	tasks.Go(func() { answerProbes(ctx, listener, r.peers) })
 
 	r.Logger.Info("connecting", "peer_count", r.PeerCount)
-	start := time.Now()
+	start, connectRate := time.Now(), maxConnectRate
+	if coreCount := len(roster) * r.TrackerCoreCount; coreCount > 0 {
+		connectRate = min(connectRate, coreCount*connectRatePerCore)
+	}
 	for peerIndex, p := range r.peers {
-		if err := testbed.SleepUntil(ctx, start.Add(time.Duration(peerIndex)*time.Second/connectRate)); err != nil {
+		if err := testbed.SleepUntil(ctx, start.Add(time.Second*time.Duration(peerIndex)/time.Duration(connectRate))); err != nil {
 			return err
 		}
 		p.client.SetTrackers(roster)
