@@ -31,7 +31,7 @@ garbage collection. So the target needs the tracker within a third of its roofli
 
 Every announce needs the popular files, so a cover copies their samples (2 kB) and weighs the members without the lock. A peer's description is an immutable
 value behind an atomic pointer. Grants for other peers are sent after all locks are released. Sequential calls stay deterministic, so the simulator is unchanged:
-over 60 seeds of a small storm, p50, p99 and server bytes moved by 0.1, 0.2 and 1.3%. No profile shows time in a mutex.
+over 60 seeds of a small storm, p50, p99 and server bytes moved by 0.1, 0.2 and 1.3%. Mutexes take under 2% of a profile.
 
 ## Attempts at 10,000 upgrades a second
 
