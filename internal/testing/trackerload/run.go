@@ -181,7 +181,8 @@ func (r *run) connectPeers(ctx context.Context, tasks *sync.WaitGroup, roster []
 		connectRate = min(connectRate, coreCount*connectRatePerCore)
 	}
 	for peerIndex, p := range r.peers {
-		if err := testbed.SleepUntil(ctx, start.Add(time.Second*time.Duration(peerIndex)/time.Duration(connectRate))); err != nil {
+		delay := time.Second * time.Duration(peerIndex) / time.Duration(connectRate)
+		if err := testbed.SleepUntil(ctx, start.Add(delay)); err != nil {
 			return err
 		}
 		p.client.SetTrackers(roster)
