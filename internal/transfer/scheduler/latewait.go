@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"pkgswarm/internal/transfer/pacer"
@@ -21,6 +22,10 @@ const (
 	// The downlink counts as measured once mirrors have not raised its peak rate by minPeakGrowth in peakSettleTime.
 	peakSettleTime = 600 * time.Millisecond
 	minPeakGrowth  = 1.15
+	// The large indexes of one refresh are due indexLeadTime earlier, because the peer has to process them.
+	// They follow each other within maxIndexGap.
+	indexLeadTime = 1500 * time.Millisecond
+	maxIndexGap   = 3 * time.Second
 	// Rare files wait until the common ones need only rareTimeFactor times as long, plus rareLeadTime.
 	rareTimeFactor = 2
 	rareLeadTime   = time.Second
@@ -30,6 +35,8 @@ const (
 type waitSchedule struct {
 	// receivedBytes counts only awaited downloads.
 	receivedBytes int64
+	// indexOffset advances the schedule while a large index is awaited.
+	indexOffset time.Duration
 	// hasRequested is set once the wait has been behind.
 	hasRequested bool
 	// The peak rate was last seen to grow, to settlingRate, at settlingAt. That is zero while no mirror helps.
@@ -46,7 +53,7 @@ type waitSchedule struct {
 func (s *Scheduler) countLateBytes() int64 {
 	schedule := &s.spare.schedule
 	start := scheduleStart + scaleDuration(schedule.sharedTime, scheduleStretch-1)
-	elapsed := s.now + scheduleLeadTime - s.spare.startedAt
+	elapsed := s.now + scheduleLeadTime - s.spare.startedAt + schedule.indexOffset
 	if elapsed <= start {
 		return 0
 	}
@@ -65,6 +72,25 @@ func (s *Scheduler) awaitsOnlyNeighbors() bool {
 	return s.spare.schedule.hasRequested && len(s.servers.requests) == 0 && s.hasSpareGrant() &&
 		s.now >= s.spare.pausedUntil && s.now-s.servers.mirrorPieceAt < serverWindowTime &&
 		s.downlink.awaitedBytes <= int64(s.downlink.inboundBytes) && s.countLateBytes() >= s.downlink.awaitedBytes/2
+}
+
+// indexRefresh is the time from the first to the latest wait for the large indexes of one refresh.
+type indexRefresh struct{ startedAt, activeAt time.Duration }
+
+// trackIndexes gives the indexes of one refresh one schedule, although their processing separates the waits for them.
+func (s *Scheduler) trackIndexes() {
+	refresh, schedule := &s.indexRefresh, &s.spare.schedule
+	schedule.indexOffset = 0
+	if !slices.ContainsFunc(s.downloads.values, func(d *download) bool {
+		return d.isIndex && d.hasClient() && !d.ended && d.Size > maxIndexUpdateSize
+	}) {
+		return
+	}
+	if refresh.activeAt == 0 || s.now-refresh.activeAt > maxIndexGap {
+		refresh.startedAt = s.spare.startedAt
+	}
+	refresh.activeAt = s.now
+	schedule.indexOffset = indexLeadTime + s.spare.startedAt - refresh.startedAt
 }
 
 // measureSharing accounts for the other downloaders, with which a client without pkgswarm would share the mirrors.
