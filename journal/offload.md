@@ -65,6 +65,7 @@ it on unshaped links, so no benchmark shows its gain. More idle sessions were no
 | Rare files wait while common ones need twice as long | `rare_file`: day 271 to 169, storm 73 to 31, `ephemeral-installs` 230 to 143 † |
 | Downloaders decline the origin's pieces that a mirror has sent into the swarm | `first_copy` of the storm 161 to 124, of 99 compulsory |
 | No spare bytes for common files while the mirrors are congested | Reference storm 105 to 99, large packages 522 to 439 with a p99 9% higher |
+| Large common indexes follow the schedule, 1.5 s earlier | `ephemeral-installs` 596 to 473, `production-installs` 283 to 254 |
 | No supplements beside an unlimited grant | `production-installs` 27 to 9 |
 
 **A storm.** Stock apt would share the mirrors, so the floor is loose, but only saturating them could show that. At 60 peers two
@@ -80,6 +81,9 @@ hurrying the rare ones bought nothing. Benchmarks that give such a job the stric
   They are now reported as excluded, and a stall withdraws that.
 - The downlink counted as measured whenever the rate stopped growing, also when the schedule itself held it. One case of `slow-holders` took 6.55 s.
   A measurement now needs a full window, and idle mirrors take over the last pieces from slow neighbors: 5.24 s.
+- Any pause of the mirrors first excluded common files. A fast mirror that was still ramping beside faster neighbors caused one, and
+  `short-lived` took 14.5 s against a floor of 12.9 s. Only slow mirrors and a refusal now do: 11.1 s.
+- Counting a downlink as measured when its peak is below the schedule's rate saved 2% of the bytes and cost 5% of the p99.
 - Without a tracker, files had no answer and passed for common ones. A unit test found that.
 
 ## The origin's first copies

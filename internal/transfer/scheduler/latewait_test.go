@@ -136,3 +136,18 @@ func TestOnlyOtherWaitingClientsPostponeTheSchedule(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeCommonIndexesOfOneRefreshShareASchedule(t *testing.T) {
+	r := newRecorder()
+	var delays []time.Duration
+	for _, key := range []index.BlobKey{5000, 7000} {
+		r.start(Download{Blob: index.Blob{Key: key, Size: waitBlob.Size}, IsIndex: true, Demand: Demand{Client: 1}},
+			discovery.FileReply{HolderCount: 9})
+		delays = append(delays, r.findFirstSpareRequest(key, scheduleStart))
+		r.StopDownload(key, true)
+		r.advanceBy(maxIndexGap / 2)
+	}
+	if delays[0] < time.Second || delays[0] > scheduleStart-indexLeadTime || delays[1] > activeMaintenanceInterval {
+		t.Errorf("expected a request after about 1 s and then one at once, actual after %v", delays)
+	}
+}
