@@ -21,8 +21,9 @@ def check_promise():
             result = publish_packages(cluster, [package])
         replica = cluster.spawn_peer("--prefetch", "all")
         replica.wait_for_generation(result["generation"])
-        delta_path, = (path for path in replica.list_files() if path.startswith(".pkgswarm/deltas/"))
-        delta_hash = replica.list_files()[delta_path]["sha256"]
+        segment_paths = [replica.state_directory / "store/blobs" / file["sha256"]
+                         for path, file in replica.list_files().items() if path.startswith(".pkgswarm/deltas/")]
+        assert segment_paths and all(path.stat().st_size > 0 for path in segment_paths)
 
         for tracker in cluster.trackers:
             tracker.kill_process()
@@ -34,7 +35,7 @@ def check_promise():
         cluster.wait_for_voters()
         replica.wait_for_generation(cluster.publish_once()["generation"])
         assert replica.fetch_response(package.archive_path, timeout_s=60)[0] == 404
-        is_deleted = try_wait_until(lambda: not (replica.state_directory / "store/blobs" / delta_hash).exists(), 15)
+        is_deleted = try_wait_until(lambda: not any(path.exists() for path in segment_paths), 15)
         return is_deleted, f"the replica refuses the package, and has {'deleted' if is_deleted else 'kept'} its delta"
 
 
