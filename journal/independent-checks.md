@@ -58,3 +58,24 @@ A second check of the same kind found six more bugs, which are fixed, and one kn
 | A package upgrade from f16bded, then a hold, its removal, `apt disable` and `apt enable`. | The prefetch equalled apt's downloads, and stopped while apt was disabled. With the source commented out it continues, as documented. |
 
 Not tried beyond the existing scenarios: wrong lists and deltas, aptly, apt-ftparchive, phasing and pins. Processes were killed, but no disk lost power.
+
+## Hash passes, admission, the schedule and delta format 2
+
+A third check found three bugs, which are fixed, and two known issues. The host was busy, so its times are upper bounds.
+
+| Tried | Result |
+|---|---|
+| A partial file of 72 MB with an inverted byte, a hole, a truncation or a deletion, also before a kill or a power loss; read by an export, HTTP and `get`. | [A corrupt prefix was committed and exported](bugs/corrupt-prefix-is-committed.md). No response had a wrong byte. |
+| A mirror that changes the first, a middle or the last bytes of 50 MB, with and without Range, and a kill during the download. | Right bytes from the other mirror. |
+| Wrong MD5, SHA-1 and SHA-512 fields, only SHA-512, upper case and `ForceHash`, for 1 kB to 30 MB. | The exit codes, files and printed hashes equalled stock apt's in all 36 cases. |
+| Publishes of 320 MB after their first early copy: equal or withdrawn files; the origin or a replica killed or corrupted; a replica wiped, cleaned or with a deleted file, also as the only one. | Two copies after each acknowledgement. The corruption at the origin failed that publish, and the next succeeded. |
+| 92 publishes and 89 withdrawals under requests for release files, new and unknown paths, with 0, 2 and 3 trackers of f16bded and peers of both releases; paused and restarted trackers, paused peers. | No older release file in 22,700 answers, and no 404 for a published package. One plain HTTP request, which makes no withdrawal check, got a stored file right after its withdrawal. |
+| `apt-get download` right after a withdrawal, with the peer or its tracker paused, or the peer busy. | [The package was delivered](bugs/silent-tracker-hides-withdrawal.md). |
+| Trackers built to shed every background request. | A prefetch without holders ended after 189 s. A client that awaited it met P7. |
+| 250 idle and non-reading clients at a gateway with 100 slots; 9,000 at the origin. | [A slow reader was evicted](bugs/slow-reader-is-evicted.md). A waiting client was not, and new peers of both releases got their files. |
+| Six upgrades of 0.1 to 40 MB from five holders that are slow, paused before or during the transfer, corrupt or of f16bded; killed, restarted and old trackers; a running prefetch. | Within P7 for files with many holders, except for two known issues. A silent tracker costs 2 to 6 s, as with f16bded. A client that does not pipeline needs 8.4 s for 20 prefetching packages; f16bded needs 11.7 s. |
+| Remembered uplink rates of -5, 1, 10^10 and 2^63 - 1, 500 records, and a wrong checksum, on a link of 8 Mbit/s. | 3 MB took 3.3 to 3.9 s, and 3.3 s without a record. A record of another type under a valid checksum stops the start with an error. |
+| 12 packages with gzip files and modules: changed, recompressed, deleted and truncated bases, FIFOs, a file that inflates to 200 MB; killed and paused workers; corrupt, missing and false segments. Origins and peers of both releases, and an upgrade between two publishes. | Every package was right. With the origin down, a missing segment costs 21 s, and a paused worker 75 s, both with `--deltas always`. Peers of f16bded download whole packages from a new origin. |
+| The recorder at 042bcad1, seeds 9311 to 9313, 150 s each: 273 faults, 76 publishes, 2,158 runs of apt. | No violation in 804,160 checks. |
+
+Not tried: a neighbor that sends wrong pieces, a tracker under real overload, and the rules that need 2,000 peers or more. The recorder ran before the fix for slow readers.

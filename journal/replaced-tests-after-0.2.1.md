@@ -48,3 +48,32 @@ A mirror that has a package but not yet its release file is no longer used for i
 | Byte counts | One 2 MB package each from the origin, a peer, an exporting peer and a mirror was counted exactly, under the right source. |
 
 From reading only: the export treats two kinds of file as its own although an operator wrote them, a replacement at a path that the catalog lists, and a copy of stored content.
+
+## Tests that changed from 13696d09 to 042bcad1
+
+This check is model-labelled too. Its author wrote none of the changes, and read every hunk that changes or deletes a line of an existing Go test or script.
+
+| Tests | Verdict |
+|---|---|
+| `TestStormsBesideIdleMirrorsFinishMostlyFromPeers` | **Was looser; restored.** Seeds 0 and 2 could exceed their limit. The three added seeds stay. |
+| `TestDamagedDeltaIsRefused` | **Was looser; restored** to every 50th byte instead of every 97th. A delta that ends after its patches now opens, and its rebuild must fail. Supplements are not damaged here. |
+| `TestNeighborThatWithholdsPiecesCannotBlockFallback`, `TestLargeOffersDoNotPostponeTheFallbackOfAnotherBlob`, `TestPiecesLeftToTheLANAreExcludedUntilItStalls` | Same limits, but now only for a waiting client. **A prefetch beside a withholder had no test;** `...CannotBlockABackgroundFallback` adds one, with 45 s more. |
+| `TestSchedulerIsNoSlowerAndUsesServersNoMore` | Changed promise P7: `slow-holders` seed 20 may take 6 s instead of 1.5 s, and the p99 of `long-tail` 2.6 s instead of 2.2 s. Four limits of server bytes are stricter. |
+| `TestMissOfARetiredFileAppliesOnlyToRetiredFiles` | **Looser:** three misses instead of one exclude a mirror. That fixed `transfer/retired-miss-keeps-mirror`. |
+| `TestOversizedHeaderAndExcessConnectionsAreRefused` | An excess client now waits instead of being refused. `TestExcessClientWaitsForAConnectionSlot` still checks the limit. |
+| `TestOneAddressCannotOccupyEveryConnection` | As strict for busy connections. Idle ones are evicted, which the limiter's test checks. |
+| `TestIdleFailoverJitterGrowsWithTrackerPeerCount` | `TestFailoverWindowGrowsWithTrackerPeerCountUnlessAClientWaits` has the same four windows, measured, and three more cases. |
+| `TestEveryAnnounceIsAnsweredAfterTrackerIsKilled`, `TestEveryMultiplexedAnnounceIsAnsweredAfterTrackerIsKilled` | Same assertions on a recorded load, counted for each peer instead of each announce. |
+| `TestQueuedAnnounceIsAcknowledgedBeforeThePeerTimesOut` | Stricter. |
+| `TestEveryScenarioHasAPlayableTrace` | Looser only for a machine that has prefetched, which does store what it requests. |
+| `TestLateDeltaFollowsWithoutAPublish` (now `...WithoutAHead`), `delta/late-retries-keep-retention` | Changed promise. Both require the delta or the retired file without a new generation. |
+| `TestLaggingPeerAppliesChainFromStaticMirror`, `TestPrefetchStoresWhatAptWouldDownload`, `recovery/first-voter-catches-up-before-voting`, `delta/late-undo-restores-delta` | Only the set-up changed. |
+| `delta/corrupt-prepared-delta-is-not-published` | Same bytes, from all segments. It waits up to 30 s for them, so it would miss a corrupt delta that is replaced in that time. |
+| `TestPackagesOfDpkgAreRebuiltOrRefused` | gzip and uncompressed packages are no longer refused; `TestOtherCompressionsHaveDeltasForThePlainForm` covers other compressions. |
+| `TestModifiedSectionWithValidChecksumIsRefused`, `FuzzRebuildPart`, `FuzzHeader`, `FuzzGenerate`, `TestPublishedDeltaRemainsDecodable` | As strict, for both versions. The 90 cases of each version are divided between the two forms. The plain form of version 1 may be wrong at this layer; the signed list refuses it. |
+| `plain/untrusted-list-is-not-used --modified` | The old test was wrong: it required a failed update, against P6. The list must still not be stored, and dpkg must get published files. |
+| `plain/missing-list-does-not-fail-update`, `TestListHasOnlyCompressedPackagesAndIgnoresAnEarlierList` | The list has no compressed copy any more. The script is stricter. |
+| `recovery/second-theft-recovery-outranks-thief`, `recovery/rotation-after-joint-restore-keeps-retired-files` | Stricter. `--lost-record` has the former assertion. |
+| `cli/doctor-names-applicable-fix` | It accepts the advice to restart the origin, also for a running one. Otherwise stricter. |
+| `TestEarlyFetchLeavesNoMissInACache`, `TestCheckOfANewSuiteLeavesNoMissOfItsReleaseFile`, `TestHolePunchConnectsTwoHostsThatBlockInboundConnections` | Stricter. |
+| Scripts that lost a failure marker or gained a variant; tests that follow new signatures; the other tests of `doctor`, `monitoring`, `rotation`, `sourcetable` and `report/` | As strict or stricter. |

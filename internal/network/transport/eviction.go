@@ -3,6 +3,7 @@ package transport
 import (
 	"container/list"
 	"context"
+	"net"
 	"net/netip"
 	"sync"
 	"time"
@@ -41,6 +42,7 @@ type Slot struct {
 	isReleased bool
 	blockedAt  time.Time
 	element    *list.Element
+	socket     net.Conn
 }
 
 // AcquireSlot returns a slot with a work count of zero, or an error if a limit is reached and no slot can be evicted.
@@ -77,15 +79,38 @@ func (l *EvictingLimiter) releaseBlockedSlot(source netip.Addr) *Slot {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	cutoff := time.Now().Add(-l.minBlockedTime)
-	for element := l.blockedSlots.Front(); element != nil; element = element.Next() {
-		if slot := element.Value.(*Slot); slot.blockedAt.After(cutoff) {
-			break
-		} else if !needsSameNetwork || slot.network == network {
+	for element := l.blockedSlots.Front(); element != nil; {
+		slot := element.Value.(*Slot)
+		element = element.Next()
+		switch {
+		case slot.blockedAt.After(cutoff):
+			return nil
+		case needsSameNetwork && slot.network != network:
+		case slot.hasSentRecently():
+			slot.blockedAt = time.Now()
+			l.blockedSlots.MoveToBack(slot.element)
+		default:
 			slot.releaseLocked()
 			return slot
 		}
 	}
 	return nil
+}
+
+// WatchSocket keeps s from eviction while the kernel sends data on socket. A write to a slow reader blocks until
+// a third of the send buffer is free, which can take much longer than minBlockedTime.
+func (s *Slot) WatchSocket(socket net.Conn) {
+	s.owner.mutex.Lock()
+	defer s.owner.mutex.Unlock()
+	s.socket = socket
+}
+
+func (s *Slot) hasSentRecently() bool {
+	if s.socket == nil {
+		return false
+	}
+	info := readTCPInfo(s.socket)
+	return info.Notsent_bytes > 0 && time.Duration(info.Last_data_sent)*time.Millisecond < s.owner.minBlockedTime
 }
 
 // AddWork changes the work count by delta, and restarts the time for which s is blocked.

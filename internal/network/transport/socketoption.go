@@ -55,8 +55,8 @@ func setRawOption(descriptor int, level, option uintptr, value int32) error {
 }
 
 // readTCPInfo returns zero values for a closed connection.
-func (c *Conn) readTCPInfo() (info unix.TCPInfo) {
-	_ = controlSocket(c.socket, func(descriptor int) error {
+func readTCPInfo(conn net.Conn) (info unix.TCPInfo) {
+	_ = controlSocket(conn, func(descriptor int) error {
 		result, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err == nil {
 			info = *result
@@ -68,12 +68,12 @@ func (c *Conn) readTCPInfo() (info unix.TCPInfo) {
 
 // MinRoundTrip returns the shortest round trip that TCP has measured, or zero for a closed connection.
 func (c *Conn) MinRoundTrip() time.Duration {
-	return time.Duration(c.readTCPInfo().Min_rtt) * time.Microsecond
+	return time.Duration(readTCPInfo(c.socket).Min_rtt) * time.Microsecond
 }
 
 // MeasureSilence returns the time since data last arrived, or zero for a closed connection.
 func (c *Conn) MeasureSilence() time.Duration {
-	return time.Duration(c.readTCPInfo().Last_data_recv) * time.Millisecond
+	return time.Duration(readTCPInfo(c.socket).Last_data_recv) * time.Millisecond
 }
 
 // IsOnLAN reports whether the remote end is another host on a local network.

@@ -110,6 +110,7 @@ func (g *gateway) startReadAhead(ctx context.Context, socket net.Conn) (net.Conn
 		socket.Close()
 		return nil, err
 	}
+	slot.WatchSocket(socket)
 	serverEnd, forwarderEnd := net.Pipe()
 	connection := &readAheadConn{
 		Conn:         serverEnd,

@@ -83,6 +83,7 @@ func (s *Server) serveTransfer(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	defer slot.Release()
+	slot.WatchSocket(connection.Conn)
 	// The transfer limit bounds these connections, so a flood of new ones does not evict a slow client.
 	connection.slot.AddWork(1)
 	defer connection.slot.AddWork(-1)
