@@ -40,7 +40,7 @@ The first four rows were measured in one run and are separated by content. Not b
 | Reference, 250 peers | 15.1 | 5.3 | 35% |
 | Reference, 2,000 peers | 13.8 | 5.0 | 36% |
 | Prefetch, 250 peers | 12.8 | 3.7 | 29% |
-| 60,000 packages, 500 peers | 37.6 | 10.6 | 28% |
+| 60,000 packages, 500 peers | 37.6 | 10.6; 9.2 after later changes of the scheduler | 28%; 24% |
 | Index announces of an idle peer in a large swarm | 2, and a completion | 1/16, and 1/32 | 3% |
 
 **The fifth is missed.** At 2,000 peers it would be 2.8, and 3.0 of the remaining 5.0 are wait reports: a peer that uses mirrors
@@ -61,7 +61,10 @@ Waits and server bytes, as geometric means over seeds:
 | `ordinary-day` (100, 4) | 7.1 → 7.4 | 20.5 → 19.8 | 203 → 200 |
 
 Undoing one of the three groups of changes in the first row moved p99 by under 1% and the bytes by under 4%. `random` had 49 waits above the speed floor instead of 36.
-One run with 2,000 peers had 397 server MB instead of 253. At 1,000 peers about half of these bytes are spare mirror capacity, which depends on when the first vote refuses it; that run was not repeated.
+
+**One seed is clearly worse.** With 2,000 peers, seeds 1, 2, 4 and 5 had 377, 215, 210 and 237 server MB, against 186, 212, 237 and 262 with the three groups undone. p99 was within 2%.
+In seed 1, only undoing the deferred index announces removes the excess. All of it is spare mirror capacity for late waits (308 MB against 122), which also lowers p50 from 14.4 to 12.8 s.
+The likely cause, not confirmed: the tracker's limit of waiting clients is a quarter of their number at the first vote for congestion, so a later vote lets grants resume before the storm ends.
 
 ## Two tests depended on one draw
 

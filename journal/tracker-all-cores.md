@@ -39,7 +39,6 @@ over 60 seeds of a small storm, p50, p99 and server bytes moved by 0.1, 0.2 and 
 |---|---|
 | 1. Locks per file, fewer announces, shedding | **Collapse**: p99 44 s, 39,531 announces unanswered, 83,389 peers without a tracker, 5.3 GB. The table was 20% of the time, garbage collection 25%, and yamux, the generator's multiplexer, over 13%. |
 | 2. A plain multiplexer; overlapped cache misses in a cover; no timer change per read; half the sources when busy; the backlog in front of the table | No collapse: every announce answered, no peer without a tracker, 2.8 GB, but p99 13.5 s. At 7,000 a second, 0.9 s. |
-ATTEMPT3
 
 The changes within an attempt were not measured separately.
 
