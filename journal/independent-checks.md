@@ -79,3 +79,21 @@ A third check found three bugs, which are fixed, and two known issues. The host 
 | The recorder at 042bcad1, seeds 9311 to 9313, 150 s each: 273 faults, 76 publishes, 2,158 runs of apt. | No violation in 804,160 checks. |
 
 Not tried: a neighbor that sends wrong pieces, a tracker under real overload, and the rules that need 2,000 peers or more. The recorder ran before the fix for slow readers.
+
+## Serve, join and the report
+
+A third check of the same kind found six bugs, which are fixed, and one misleading line.
+
+| Tried | Result |
+|---|---|
+| The built package in a Debian 12 root: `serve` with its packaged settings, the logged `join` command twice and without root, `status` without root, `report`, `mirrors`, `doctor`, both pages, `roster remove-mirror` and a purge. | [The verdict was always "warning"](bugs/serve-is-never-healthy.md). The guide omitted that a purge keeps `swarm.toml`. |
+| Releases that are unsigned, empty, HTML, edited, extended before or after the signature, undated, dated in the future or detached, and one that expires after its publish. A missing package, and a missing or stale `Contents`. | Each bad one was refused with its cause, and the next good one was published. |
+| 13 unusual values of `Filename`: markup, an escape character, `%3a`, `?`, `#`, `./`, `//`, `..` and a path below `dists/`. | 11 were published, and apt got them. The two that leave the archive were refused. |
+| Seven URLs with secrets or `@`, and a redirect from https to http. | Six were refused without the secret; the seventh had `@` only in its path. No release or package was read over http. The signed `.pkgswarm/state` was requested there. |
+| 12 kills during the first start, and 16 during 8 releases. A disk that is too small, full at a restart, or filled during a download. | Each release was published afterwards, and the account equalled the peer's bytes. The first publish after a restart took 6 s. |
+| `publish`, a withdrawal and its undo, another upstream URL, and a changed selection, with apt requesting files outside it. | [Three commands went unnoticed](bugs/serve-misses-operator-commands.md). |
+| `join` before the first publish, twice, with wrong URLs, and after the swarm was created anew. | [It accepted a former peer's state](bugs/join-accepts-foreign-peer-state.md). |
+| 24 kills of servers or restarts of peers during 72 requests. A peer that claims 1 TB. A truncated `account.db`. `HEAD` and range requests. | The delivered bytes were exact, and the claim was excluded. The truncated account started again, with a logged warning. [The maximum of online machines was too high](bugs/failover-inflates-online-maximum.md). |
+| The summary of `status`. | "0 B, and 8.6 kB this month" compared files with the traffic that counts toward the limit. The line now names both. |
+
+The pages' scripts were only read: they insert no markup. apt's line on a terminal, `serve enable` and the systemd units were not tried.

@@ -84,14 +84,22 @@ func joinSwarm(command *cobra.Command, options aptEnableOptions, swarm *index.Sw
 	}
 	swarmPath := filepath.Join(system.Root, defaultSwarmPath)
 	if installed, err := index.LoadSwarm(swarmPath); err == nil && installed.ID() != swarm.ID() {
-		return fmt.Errorf("this machine is in another swarm, %q: to leave it, run 'pkgswarm apt disable', stop %s, "+
-			"and delete %s and %s", installed.Name, peerUnitName, swarmPath, *options.stateDirectory)
+		return fmt.Errorf("this machine is in another swarm, %q with root key %s: to leave it, "+
+			"run 'pkgswarm apt disable', stop %s, and delete %s and %s",
+			installed.Name, installed.RootKey, peerUnitName, swarmPath, *options.stateDirectory)
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%w; correct or delete the file", err)
 	}
 	loadSwarm := func() (*index.Swarm, error) { return swarm, nil }
-	if _, err := options.planChange(command, system, loadSwarm); err != nil {
+	change, err := options.planChange(command, system, loadSwarm)
+	if err != nil {
 		return err
+	}
+	// The peer would refuse its state directory, also where "apt enable" accepts the change.
+	if change.swarm = swarm; change.overrides.SwarmName != "" &&
+		!change.overrides.IsSameSwarm(change.identifySwarmFile()) {
+		return fmt.Errorf("the peer belongs to another swarm, %q: stop %s, and delete %s",
+			change.overrides.SwarmName, peerUnitName, change.settings.StateDirectory)
 	}
 	content, err := swarm.Encode()
 	if err != nil {
@@ -111,8 +119,7 @@ func joinSwarm(command *cobra.Command, options aptEnableOptions, swarm *index.Sw
 		return err
 	}
 	// The peer may answer now, with its withdrawals.
-	change, err := options.planChange(command, system, loadSwarm)
-	if err != nil {
+	if change, err = options.planChange(command, system, loadSwarm); err != nil {
 		return err
 	}
 	return enableApt(command, system, change)

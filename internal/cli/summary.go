@@ -47,7 +47,7 @@ func formatSummary(encodedStatus json.RawMessage) string {
 		{"Health", health},
 		{"Archive", archive},
 		{"Saved", describeSavings(status.Lifetime)},
-		{"Uploaded", fmt.Sprintf("%s, and %s this month (%s)",
+		{"Uploaded", fmt.Sprintf("%s of files; %s toward this month's limit (%s)",
 			formatByteCount(status.Lifetime.UploadBytes), formatByteCount(status.MonthlyUploadBytes), sharing)},
 		{"Now", fmt.Sprintf("%s, %s, %s stored", english.Plural(status.DownloadCount, "download", ""),
 			english.Plural(status.NeighborCount, "neighbor", ""), formatByteCount(status.StoreBytes))},

@@ -69,6 +69,17 @@ func (o *origin) runFollower(ctx context.Context) {
 	}
 }
 
+// handlePublish implements [PublishMethod]. Another archive would replace that of a follower, unnoticed by it.
+func (o *origin) handlePublish(
+	ctx context.Context, request PublishRequest, reportProgress control.ProgressFunc,
+) (PublishResult, error) {
+	if o.follower != nil {
+		return PublishResult{}, fmt.Errorf("serve publishes only its upstream %s, and does so by itself; "+
+			"to publish a directory, run 'pkgswarm origin' instead", o.Upstream.URL)
+	}
+	return o.publishArchive(ctx, request, reportProgress)
+}
+
 func (o *origin) publishUpstream(ctx context.Context, archiveDirectory string, retainedSuites []string) error {
 	if err := o.updateUpstreamMirror(ctx); err != nil {
 		return fmt.Errorf("add the upstream to the mirrors: %w", err)

@@ -242,7 +242,7 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	server := control.NewServer()
 	control.Handle(server, control.StatusMethod, o.buildStatus)
-	control.Handle(server, PublishMethod, o.publishArchive)
+	control.Handle(server, PublishMethod, o.handlePublish)
 	control.Handle(server, PrepareDeltasMethod, requireRelease(o, o.prepareDeltas))
 	control.Handle(server, RosterMethod, o.changeRoster)
 	control.Handle(server, ReplicasMethod, requireRelease(o, o.changeReplicas))

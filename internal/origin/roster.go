@@ -68,6 +68,9 @@ func (o *origin) changeRoster(ctx context.Context, change RosterChange, _ contro
 		return RosterResult{}, err
 	}
 	result, err := o.applyRosterChange(ctx, change)
+	if o.follower != nil && len(result.Restored) > 0 {
+		o.follower.RequestPublish() // The current generation may omit the files.
+	}
 	if err == nil && !reflect.DeepEqual(change, RosterChange{Refresh: true}) {
 		o.deliverRoster(ctx, &result)
 	}

@@ -76,14 +76,17 @@ func (o *origin) resolveWithdrawals(targets []string, result *RosterResult) erro
 
 // resolveUndoneWithdrawals sets result.Restored to the hashes that targets name, and then those of their deltas.
 func (o *origin) resolveUndoneWithdrawals(targets []string, result *RosterResult) error {
+	remedy := "publish again if the archive still has it"
+	if o.follower != nil {
+		remedy = "the next check adds it if the upstream still has it"
+	}
 	for _, target := range targets {
 		contentHash, err := o.resolveTarget(target)
 		if err != nil {
 			return err
 		}
 		if record, found, _ := o.catalog.LookupHash(contentHash); !found || record.Retired {
-			result.Warnings = append(result.Warnings,
-				fmt.Sprintf("the current generation omits %q; publish again if the archive still has it", target))
+			result.Warnings = append(result.Warnings, fmt.Sprintf("the current generation omits %q; %s", target, remedy))
 		}
 		result.Restored = append(result.Restored, contentHash)
 	}

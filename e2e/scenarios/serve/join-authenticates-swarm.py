@@ -2,7 +2,7 @@
 """`join` installs only an authenticated swarm file, and changes no apt source or key.
 
 Trigger: http without a confirmation, a wrong --root-key, a redirect to http, an unknown certificate, credentials, an apt
-without the archive, a second swarm, and a swarm file whose mirror was replaced in transit.
+without the archive, a second swarm, a peer's state of another swarm, and a swarm file whose mirror was replaced in transit.
 Expected: each but the last exits 1 and changes no file; the last installs the signed mirror. https, --root-key and a
 confirmation each suffice. The control has only those three.
 """
@@ -54,6 +54,8 @@ def check_promise():
         new, member = site.create_machine("new"), site.create_machine("member")
         (member.directory / INSTALLED_PATH).parent.mkdir()
         (member.directory / INSTALLED_PATH).write_bytes(swarm_file.replace(root_key.encode(), b"1" * 64))
+        former_peer = cluster.create_peer("--swarm", member.directory / INSTALLED_PATH).start_process()
+        former_peer.stop_process()
         stranger = AptRoot(cluster.directory / "stranger", "deb http://127.0.0.9:1 stable main\n")
         refusals = [
             (root_key, new, [serve.url], {}), ("not confirmed", new, [serve.url], {"answer": "no\n"}),
@@ -62,6 +64,7 @@ def check_promise():
             ("credentials", new, [serve.url.replace("//", "//user:secret@"), "--root-key", root_key], {}),
             ("not of a mirror", new, [site.upstream.url, "--root-key", root_key], {}),
             ("--archive-url", stranger, [serve.url, "--root-key", root_key], {}), ("another swarm", member, [serve.url, "--root-key", root_key], {}),
+            ("another swarm", new, [serve.url, "--root-key", root_key, "--state-directory", former_peer.state_directory, "--archive-url", site.upstream.url], {}),
         ]
         for message, apt, arguments, options in [] if IS_CONTROL else refusals:
             previous, result = read_settings(apt), site.run_join(apt, *arguments, **options)

@@ -47,7 +47,7 @@ func (r *Reporter) checkHealth(origin Origin, report Report) []monitoring.Findin
 	} else {
 		findings.addSuccess("files", "the origin has every live and retained file")
 	}
-	findings.checkCopies(origin.Copies)
+	findings.checkCopies(origin.Copies, len(origin.UpstreamFindings) > 0)
 	findings.checkMirrors(report.Mirrors)
 	findings.checkSpread(report)
 	var recent account.Period
@@ -98,8 +98,10 @@ func (l *findingList) checkTrackers(isSynchronized bool, generation uint64, trac
 }
 
 // checkCopies adds the number of copies, followed by each replica that is not complete.
-func (l *findingList) checkCopies(status replication.Status) {
+func (l *findingList) checkCopies(status replication.Status, hasUpstream bool) {
 	switch {
+	case len(status.Replicas) == 0 && hasUpstream:
+		l.addSuccess("copies", status.FormatCopies()+", besides the upstream's")
 	case len(status.Replicas) == 0:
 		l.addProblem("copies", monitoring.Warning, status.FormatCopies(),
 			`add two replicas with "pkgswarm roster add-replica"`)

@@ -33,7 +33,7 @@ type Sums struct {
 	Offload *float64 `json:"offload"`
 	// WaitSeconds describes the clients' waits for packages.
 	WaitSeconds Distribution `json:"wait_seconds"`
-	// DailyUploadBytes describes what a machine has uploaded in 24 hours, with one sample for each hour online.
+	// DailyUploadBytes describes what a machine has uploaded in 24 hours, sampled at the end of each hour.
 	DailyUploadBytes   Distribution `json:"daily_upload_bytes"`
 	MaxOnlinePeerCount int          `json:"max_online_peer_count"`
 }

@@ -39,7 +39,8 @@ type Origin struct {
 	LostFileCount         int
 	StoreBytes            int64
 	Copies                replication.Status
-	UpstreamFindings      []monitoring.Finding
+	// UpstreamFindings is empty unless the origin follows an upstream.
+	UpstreamFindings []monitoring.Finding
 }
 
 // Config holds the dependencies of a [Reporter].
@@ -92,12 +93,13 @@ func (r *Reporter) Run(ctx context.Context) {
 	})
 	for isRunning := true; isRunning; isRunning = notify.WaitForDelay(ctx, trackerPollInterval) {
 		r.reloadPublishes()
+		roundTime := time.Now()
 		for _, link := range r.updateLinks() {
 			if link.lock.TryAcquire(1) {
 				tasks.Go(func() {
 					defer link.lock.Release(1)
 					if time.Now().After(link.nextPollTime) {
-						r.pollTracker(ctx, link)
+						r.pollTracker(ctx, link, roundTime)
 					}
 				})
 			}

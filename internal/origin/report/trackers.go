@@ -56,6 +56,8 @@ type pollResult struct {
 	relaysReports     bool
 	peersByGeneration map[uint64]int
 	uploads           usage.Histogram
+	// roundTime is the start of the round of polls that has produced the result.
+	roundTime time.Time
 }
 
 // closeIfIdle closes the connection and keeps the lock, so that no poll follows. It returns false during a poll.
@@ -98,11 +100,12 @@ func (r *Reporter) refreshTrackers(ctx context.Context) {
 	ctx, cancel := context.WithTimeoutCause(ctx, refreshTimeout, errSilent)
 	defer cancel()
 	var polls sync.WaitGroup
+	roundTime := time.Now()
 	for _, link := range r.updateLinks() {
 		polls.Go(func() {
 			if link.lock.Acquire(ctx, 1) == nil {
 				defer link.lock.Release(1)
-				r.pollTracker(ctx, link)
+				r.pollTracker(ctx, link, roundTime)
 			}
 		})
 	}
@@ -110,7 +113,7 @@ func (r *Reporter) refreshTrackers(ctx context.Context) {
 }
 
 // pollTracker counts the reports that wait at a tracker. The caller holds link.lock.
-func (r *Reporter) pollTracker(ctx context.Context, link *trackerLink) {
+func (r *Reporter) pollTracker(ctx context.Context, link *trackerLink, roundTime time.Time) {
 	ctx, cancel := context.WithTimeoutCause(ctx, pollTimeout, errSilent)
 	defer cancel()
 	answer, result := r.fetchAnswer(ctx, link)
@@ -118,8 +121,9 @@ func (r *Reporter) pollTracker(ctx context.Context, link *trackerLink) {
 		link.closeConnection()
 		return
 	}
+	result.roundTime = roundTime
 	r.setResult(link, result)
-	r.recordPeers()
+	r.recordPeers(roundTime)
 	if link.nextPollTime = (time.Time{}); link.conn == nil {
 		link.nextPollTime = time.Now().Add(failedPollInterval)
 	}
@@ -198,6 +202,9 @@ type peerSums struct {
 	onlineCount       int
 	peersByGeneration map[uint64]int
 	uploads           usage.Histogram
+	// oldestRoundTime is that of the oldest result of a tracker that relays reports, or zero without one.
+	// Other trackers are not polled in every round.
+	oldestRoundTime time.Time
 }
 
 func (r *Reporter) sumPeers() peerSums {
@@ -223,6 +230,9 @@ func (r *Reporter) sumPeers() peerSums {
 		}
 		sums.trackers, sums.onlineCount = append(sums.trackers, tracker), sums.onlineCount+tracker.PeerCount
 		sums.uploads.AddHistogram(result.uploads)
+		if result.relaysReports && (sums.oldestRoundTime.IsZero() || result.roundTime.Before(sums.oldestRoundTime)) {
+			sums.oldestRoundTime = result.roundTime
+		}
 	}
 	sums.isComplete = len(sums.trackers) == len(links)
 	return sums
@@ -239,9 +249,11 @@ func (s peerSums) countPeersAt(generation uint64) (peerCount int) {
 }
 
 // recordPeers adds the online peers, and the spread of the latest publishes, to the account.
-func (r *Reporter) recordPeers() {
+// It waits for the last result of the round, because an earlier one may count peers that have changed their tracker.
+func (r *Reporter) recordPeers(roundTime time.Time) {
 	sums, now := r.sumPeers(), time.Now()
-	if !sums.isComplete || sums.onlineCount == 0 {
+	hasEarlierResult := !sums.oldestRoundTime.IsZero() && sums.oldestRoundTime.Before(roundTime)
+	if !sums.isComplete || hasEarlierResult || sums.onlineCount == 0 {
 		return
 	}
 	r.config.Account.RecordOnlinePeers(now, sums.onlineCount, sums.uploads)

@@ -34,6 +34,8 @@ const DefaultInterval = 5 * time.Minute
 // initialRetryDelay doubles with each failure, up to the interval.
 const initialRetryDelay = 2 * time.Second
 
+const recordExtension = ".json"
+
 // Config configures a [Follower].
 type Config struct {
 	// Directory is an absolute path. It gets objects/, the hard links in archive/, and a record of each suite.
@@ -77,6 +79,8 @@ type suiteRecord struct {
 type suite struct {
 	name           string
 	remainingBytes atomic.Int64
+	// isPublishRequested may be set by any goroutine.
+	isPublishRequested atomic.Bool
 	// isConfirmed is set once this process, and so its selection, has published the record.
 	isConfirmed bool
 	// refusedFiles is the complete release of the last publish, if that failed. publishMutex guards it.
@@ -131,7 +135,14 @@ func Open(config Config) (*Follower, error) {
 func (f *Follower) ArchiveDirectory() string { return filepath.Join(f.config.Directory, "archive") }
 
 func (f *Follower) formatRecordPath(s *suite) string {
-	return filepath.Join(f.config.Directory, url.PathEscape(s.name)+".json")
+	return filepath.Join(f.config.Directory, url.PathEscape(s.name)+recordExtension)
+}
+
+// RequestPublish makes the next check of each suite publish it, even if its release is unchanged.
+func (f *Follower) RequestPublish() {
+	for _, s := range f.suites {
+		s.isPublishRequested.Store(true)
+	}
 }
 
 // Run follows the suites until ctx is canceled. A long download of one does not delay the others.
@@ -170,6 +181,9 @@ func (f *Follower) updateSuite(ctx context.Context, s *suite) error {
 	if release.Date.Before(s.record.Date) {
 		return fmt.Errorf("the release has the Date %s, and is older than the published one of %s",
 			release.Date.Format(time.RFC1123), s.record.Date.Format(time.RFC1123))
+	}
+	if s.isPublishRequested.Swap(false) {
+		s.isConfirmed = false
 	}
 	isPublished := s.isConfirmed
 	for filePath, content := range release.contents {
@@ -283,7 +297,30 @@ func (f *Follower) finishAttempt(s *suite, err error) {
 	if err != nil && len(s.pendingFiles) == 0 {
 		return
 	}
-	if err := f.objects.removeOthers(keptSets...); err != nil {
+	// A record without its objects would fail every publish once its suite is selected again.
+	if err = f.removeDeselectedRecords(); err == nil {
+		err = f.objects.removeOthers(keptSets...)
+	}
+	if err != nil {
 		f.config.Logger.Warn("unused upstream files were not removed", "error", err)
 	}
+}
+
+// removeDeselectedRecords durably removes the records of the suites that only an earlier process followed.
+func (f *Follower) removeDeselectedRecords() error {
+	entries, err := os.ReadDir(f.config.Directory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		recordPath := filepath.Join(f.config.Directory, entry.Name())
+		isSelected := slices.ContainsFunc(f.suites, func(s *suite) bool { return f.formatRecordPath(s) == recordPath })
+		if isSelected || filepath.Ext(recordPath) != recordExtension {
+			continue
+		}
+		if err := errors.Join(os.Remove(recordPath), durable.SyncDirectory(f.config.Directory)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
