@@ -86,7 +86,7 @@ A third check of the same kind found six bugs, which are fixed, and one misleadi
 
 | Tried | Result |
 |---|---|
-| The built package in a Debian 12 root: `serve` with its packaged settings, the logged `join` command twice and without root, `status` without root, `report`, `mirrors`, `doctor`, both pages, `roster remove-mirror` and a purge. | [The verdict was always "warning"](bugs/serve-is-never-healthy.md). The guide omitted that a purge keeps `swarm.toml`. |
+| The built package in a Debian 12 root: `serve` with its packaged settings, the logged `join` command twice and without root, apt's line on a terminal, `status` without root, `report`, `mirrors`, `doctor`, both pages, `roster remove-mirror` and a purge. | [The verdict was always "warning"](bugs/serve-is-never-healthy.md). The guide omitted that a purge keeps `swarm.toml`. |
 | Releases that are unsigned, empty, HTML, edited, extended before or after the signature, undated, dated in the future or detached, and one that expires after its publish. A missing package, and a missing or stale `Contents`. | Each bad one was refused with its cause, and the next good one was published. |
 | 13 unusual values of `Filename`: markup, an escape character, `%3a`, `?`, `#`, `./`, `//`, `..` and a path below `dists/`. | 11 were published, and apt got them. The two that leave the archive were refused. |
 | Seven URLs with secrets or `@`, and a redirect from https to http. | Six were refused without the secret; the seventh had `@` only in its path. No release or package was read over http. The signed `.pkgswarm/state` was requested there. |
@@ -94,6 +94,7 @@ A third check of the same kind found six bugs, which are fixed, and one misleadi
 | `publish`, a withdrawal and its undo, another upstream URL, and a changed selection, with apt requesting files outside it. | [Three commands went unnoticed](bugs/serve-misses-operator-commands.md). |
 | `join` before the first publish, twice, with wrong URLs, and after the swarm was created anew. | [It accepted a former peer's state](bugs/join-accepts-foreign-peer-state.md). |
 | 24 kills of servers or restarts of peers during 72 requests. A peer that claims 1 TB. A truncated `account.db`. `HEAD` and range requests. | The delivered bytes were exact, and the claim was excluded. The truncated account started again, with a logged warning. [The maximum of online machines was too high](bugs/failover-inflates-online-maximum.md). |
+| A key rotation, a disk that keeps only the keys and the state, and 8,000 packages beside a small suite. | The peer followed. The rotation needs `--offline`, which the guide omitted. The small suite was published after 0.4 s and the large one after 22 s; one more package took three requests. |
 | The summary of `status`. | "0 B, and 8.6 kB this month" compared files with the traffic that counts toward the limit. The line now names both. |
 
-The pages' scripts were only read: they insert no markup. apt's line on a terminal, `serve enable` and the systemd units were not tried.
+The pages' scripts were only read: they insert no markup. `serve enable` and the systemd units were not tried.

@@ -86,7 +86,8 @@ func (o *origin) resolveUndoneWithdrawals(targets []string, result *RosterResult
 			return err
 		}
 		if record, found, _ := o.catalog.LookupHash(contentHash); !found || record.Retired {
-			result.Warnings = append(result.Warnings, fmt.Sprintf("the current generation omits %q; %s", target, remedy))
+			result.Warnings = append(result.Warnings,
+				fmt.Sprintf("the current generation omits %q; %s", target, remedy))
 		}
 		result.Restored = append(result.Restored, contentHash)
 	}
