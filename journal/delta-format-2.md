@@ -8,6 +8,35 @@ Sizes are shares of the new `.deb`. Unless a table says otherwise, times are sin
 20 to 110, where equal runs differed by up to 40%. Tuning used three samples of the tuning set: *small* (53 packages, 39 MB), one block
 of the 6.1 cloud *kernel*, and four blocks of a *major* Thunderbird update.
 
+## Results
+
+The 435 held-out pairs have 1,094 MB. I measured their sizes once, and changed no parameter afterward. For the speeds, the two formats took turns
+on each pair, at a load average of 20 to 114. Starts of processes are subtracted from both; with them the plain form has 8.7 and 13.7.
+
+| | Format 1 | Format 2 | Target |
+|---|---|---|---|
+| Plain form: size | 23.4% | 20.7% | 23% |
+| Plain form: MB per CPU second, three runs | 9.1 to 9.3 | **15.5 to 15.8** | 25 |
+| Published form: size | 29.4% | 26.5% | 27% |
+| Published form: MB per CPU second, one run | 1.99 | 2.03 | No slower |
+| Generator: MB per CPU second, one run | 0.66 | **1.22** | 1.32 |
+
+**The plain form misses its speed.** The tuning samples promised 2.5 times format 1, but their last row ran on a quieter host than their first, and omits
+the output. The gain is 1.7 times. No run was made on an idle machine.
+
+| Roofline of the plain form | ms per MB | MB per CPU second |
+|---|---|---|
+| Reading, writing and hashing 4 bytes for each of the package, at a measured 1.9 ns each | 7.6 | 130 |
+| Plus about 580 symbols per kB (scaled from the major update), at 27 ns each | 23 | 43 |
+| Measured | 64 | 15.7 |
+
+The rest is cache misses and the Go code that computes contexts. On Thunderbird, symbols take 42% of the time, a third of that in loading rows, and no other function
+exceeds 6%. The two other attempts are below: static tables reach the speed and miss both sizes, and hashed rows are slower and larger. The published
+form has half a point to spare, so I kept the bytes.
+
+**The generator misses by 8%.** Decoding both packages and coding the hints take about 0.57 s per MB, a limit of 1.75 MB per CPU second. One anchor in 4
+positions is about 3% faster and costs 0.1 to 0.4 points; one in 6 is about 7% faster and costs 0.1 to 0.9. Deltas are normally built before their publish, so I kept the bytes here too.
+
 ## Where format 1 spent its time
 
 I expected the gaps to dominate. Edits took half of the time: each candidate position read three entries of a 4 MB hash table, and
@@ -91,7 +120,7 @@ positions that their own bytes select are indexed and searched, in buckets that 
 | One anchor in 6 positions | 5.88 | 36.49 |
 | In 4 | 5.85 | 35.98 |
 | **In 3** | 5.77 | 35.61 |
-| In 2, for 15% more time | 5.79 | 35.25 |
+| In 2, for 15% more time without hints | 5.79 | 35.25 |
 | In 3, with 11 alignments instead of 7 | 5.73 | 35.33 |
 
 Runs of zeros were anchors at first, and their alignments displaced useful ones. What remains in a minor update is hints (60%) and decoding
