@@ -51,6 +51,14 @@ On an idle host the third row took 0.21 to 0.26 s, and at most 0.36 to 0.62 s. `
 channel buffers. Removing them alone made it worse: a peer's heap may grow by only a quarter, so the smaller heap was collected more often, each time
 with 10,000 stacks. The growth now follows the stacks.
 
+| Final code, host load of 40, two runs | Package: p50 | Maximum, against 0.2 s |
+|---|---|---|
+| Two cores | 0.12, 0.11 s | **0.23, 0.26 s** |
+| Eight cores | 0.03, 0.08 s | 0.12, 0.16 s |
+
+The package is requested directly behind the burst, and only a lookup tells it from the others. At about 50 µs for parsing and that lookup,
+the roofline on two cores is 0.125 s.
+
 ## Retry times and polls
 
 A fixed `Retry-After: 1` brings N refused clients back at N a second. Each refusal now takes the next free place in a schedule of
@@ -63,3 +71,19 @@ With the origin down too, every server is asked: any of them may have the newest
 Without a tracker, a prefetch used the mirrors after 2 to 4 s, so an outage after a publish sent 200,000 whole upgrades to them. It now waits
 0.5 to 1 ms longer for each peer of the swarm, at most 3 minutes. That outlasts a restart of the trackers. A waiting client is not delayed (P7),
 so the mirrors get at most the load of stock apt. These three rules are checked in unit tests only: no run with real processes has 2,000 peers.
+
+## All trackers down for 60 s
+
+`tracker-outage-storm --peers 100`, one run each, on a busy host. It was not run with 250 peers.
+
+| Seed | p99, s: fault-free; outage | Server MB: fault-free; outage | Limits |
+|---|---|---|---|
+| 31 | 17.7; 18.8 | 58.7; 56.2 | met |
+| 32 | 20.0; 19.3 | 72.5; 61.3 | met |
+| 33 | 25.0; 25.6 | 43.5; **65.8** | 65.3 MB missed |
+| 33, with the attempt below and later scheduler changes | 24.3; 24.9 | 85.8; 80.1 | met |
+| 34, the same | 17.1; 17.7 | 70.4; 68.5 | met |
+
+In the miss, 33 MB were `late_wait`, against 1.3 MB without the fault. The guess was that peers forget the tracker's refusal of spare capacity.
+Keeping it for a minute did not help: `late_wait` was then 44 MB with and without the outage. That change was dropped. The pass in the
+fourth row comes from a worse fault-free run, whose cause was not found.

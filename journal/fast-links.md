@@ -65,6 +65,10 @@ two overlap partly. They overlap badly: apt reads in order, and the first files 
 | No spare requests to the mirror (a diagnosis, which breaks P7) | 3.1, 2.3, 2.2 |
 | Commit groups of at most 128 files | 3.3, 3.2, 3.0 |
 | Both | 2.5, 3.5, 4.2 |
+| Later code, unchanged; with groups of at most 128 calls | 3.9, 6.8, 5.2, 4.1; 6.3, 3.2, 11.9, 3.4 |
+
+The smaller groups were not kept. In one run of 8.9 s, the mirror's link was busy almost throughout and sent 6.3 MB, and the holder delivered
+in bursts. Whether the pacer took the host's load for a queue was not determined.
 
 ## Idle peers and `Packages`
 
