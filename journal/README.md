@@ -50,6 +50,7 @@ The last column names what a later entry replaces.
 | [delta-format-2](delta-format-2.md) | A faster patch, opened gzip files, the generator, and memory | |
 | [delta-rebuild-speed](delta-rebuild-speed.md) | Reproducing xz output quickly | |
 | [delta-bases](delta-bases.md) | Publishing deltas, and rebuilding from installed files or a stored package | |
+| [plain-packages](plain-packages.md) | Giving apt an uncompressed package, and planning its rebuild | |
 | [delta-planning](delta-planning.md) | Choosing between a rebuild and a download | |
 | [apt-index-patches](apt-index-patches.md) | Rebuilding apt's indexes from patches | |
 

@@ -66,3 +66,39 @@ The storm has 16 machines and seed 11. The single machine has 2 cores, 32 MB in 
 - The first third versions for chains had the files of the newest one, which made direct deltas five times too small. No figure here has direct deltas from those.
 
 ## Results
+
+On an idle host, with 16 machines and seeds that were not tuned on, as ratios to f16bded. [The manual](../docs/internals/deltas.md#results) has the runs.
+
+| Installation | p50 | p99 | Received / package bytes | Server bytes |
+|---|---|---|---|---|
+| Seed 9301 | 0.28 | 0.37 | 8.8% | 0.16 |
+| Seed 9302, with a kernel | 0.44 | **0.62** | 16.3% | 0.32 |
+| Seed 9303 | 0.25 | 0.22 | 5.8% | 0.14 |
+
+These include format 2, segments, and direct and sibling deltas. A kernel costs about 60 CPU s, so two cores need 30 s, or 0.46, even with every
+delta present at once; its download needs 29 s at the full 30 Mbit/s. Fetching its deltas first and estimating its speed apart were the two attempts.
+
+### Against the best exact rebuild
+
+`--client download` runs the same traffic with the same deltas and their hints. These runs are from the shared host. Workers have a low priority,
+so a rebuild of the published form follows the host's load, and **the comparison with f16bded is open**.
+
+| Seed | Client | Load | p50, s | p99, s | Received | Servers, MB | CPU per peer, s |
+|---|---|---|---|---|---|---|---|
+| 11 | Plain | 26 to 70 | 11.3 | 38.3 | 27% | 45 | 8.4 |
+| 11 | Exact | 99 | 31.6 | 62.8 | 58% | 181 | 23.7 |
+| 11 | f16bded | 70 | 29.3 | 72.9 | 48% | 92 | 29.7 |
+| 11 | Plain, with deltas built from the start of the publish | 60 | 38.5 | 67.8 | 73% | 198 | 8.9 |
+| 9301 | Plain | idle | 5.1 | 13.5 | 9% | 12 | 3.0 |
+| 9301 | Exact | 35; 89 | 19.8; 28.7 | 39.5; 56.7 | 25%; 51% | 28; 98 | 23.0; 18.3 |
+| 9301 | f16bded | idle; 58; 97 | 18.3; 20.8; 29.1 | 36.8; 49.9; 59.9 | 29%; 44%; 54% | 74; 104; 136 | 23.1; 20.6; 18.3 |
+
+- An exact rebuild still costs about 20 CPU s for each machine, as in f16bded, so smaller deltas hardly shorten its wait. The targets of 0.75 and 0.9 are probably missed.
+- Machines that start within 5 s of a publish find few of its deltas built, and download the packages. The gain needs `prepare-deltas`.
+
+### The roofline of one machine
+
+The 32 MB cost 2.2 CPU s in workers, and 0.4 s to hash and copy 130 MB twice. `apt update` and apt's start add about 0.4 s.
+At 300 Mbit/s, the link (37 MB/s) and two cores (25 MB/s, less 10% for the deltas) together need 0.55 s, and so 0.95 s in all. That is exactly the target,
+with no round trip, and no processor time for the download, which takes 0.9 CPU s. At 100 Mbit/s the same bound is 1.3 s, against a target of 1.5 s.
+Of the workers' time, 18% zeroed fresh tables, 12% resolved paths, and 24% rebuilt gzip files.
