@@ -128,7 +128,7 @@ func (p *publication) buildGeneration(
 ) (*catalog.Incoming, error) {
 	changes.AssignNumbers(reservation.Generation, reservation.FirstPieceNumber)
 	headTime := time.Now()
-	p.deltaPlanner.SetPendingTimes(changes, headTime)
+	p.deltaPlanner.SetPendingTimes(changes, p.deltaOutcome, headTime)
 	var keyedBlobs []index.Blob
 	for _, entry := range changes.Entries {
 		keyedBlobs = append(keyedBlobs, entry.Blob)

@@ -142,6 +142,16 @@ func (b *Builder) CheckTarget(target io.ReaderAt, size int64) error {
 	}
 }
 
+// IsPlainOnly reports whether the headers of the target of pair show that no delta can yield its published form.
+func (b *Builder) IsPlainOnly(pair Pair) bool {
+	target, err := os.Open(b.config.FormatPath(pair.Target.SHA256))
+	if err != nil {
+		return false
+	}
+	defer target.Close()
+	return delta.CheckPackage(io.NewSectionReader(target, 0, pair.Target.Size), delta.FormPublished) != nil
+}
+
 // ListUnbuilt returns the pairs that have no result, an attempt left, and a target that the codec may support.
 func (b *Builder) ListUnbuilt(pairs []Pair) []Pair {
 	return slices.DeleteFunc(slices.Clone(pairs), func(pair Pair) bool {

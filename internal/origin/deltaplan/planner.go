@@ -73,6 +73,8 @@ type Outcome struct {
 	Pending []PendingDelta
 	// WithdrawnHashes maps the path of a package that is not withdrawn to the hashes of its omitted deltas, which are.
 	WithdrawnHashes map[string][]index.Hash
+	// isPlainOnly is keyed by the paths of Pending.
+	isPlainOnly map[string]bool
 }
 
 // StartBuilds queues the deltas that the catalog's generation lacks after changes.
@@ -187,6 +189,8 @@ func (p *Plan) ListPending() (pending []PendingDelta) {
 type pairResult struct {
 	deltabuild.Result
 	err error
+	// isPlainOnly is set only for a pending delta.
+	isPlainOnly bool
 }
 
 // importResults describes each of p.pairs.
@@ -200,11 +204,12 @@ func (p *Plan) importResults(ctx context.Context, importContent deltabuild.Impor
 			if err != nil && !errors.Is(err, os.ErrNotExist) {
 				p.planner.Logger.Warn("a package has no delta", "path", pair.Target.Path, "error", err)
 			}
+			isPlainOnly := false
 			if errors.Is(err, deltabuild.ErrCorruptResult) || errors.Is(err, os.ErrNotExist) && isPending[pair.ID()] {
-				result = deltabuild.Result{}
+				result, isPlainOnly = deltabuild.Result{}, builder.IsPlainOnly(pair)
 				result.First, err = builder.DescribeDelta(pair, delta.FormatVersion)
 			}
-			results[pairIndex] = pairResult{result, err}
+			results[pairIndex] = pairResult{result, err, isPlainOnly}
 			return nil
 		})
 }
@@ -212,7 +217,7 @@ func (p *Plan) importResults(ctx context.Context, importContent deltabuild.Impor
 // AddFinished passes the built deltas to importContent and adds them to the change set, lists the unfinished ones
 // as pending, and removes the obsolete ones. A delta that fails is omitted.
 func (p *Plan) AddFinished(ctx context.Context, importContent deltabuild.ImportFunc) (Outcome, error) {
-	outcome := Outcome{WithdrawnHashes: map[string][]index.Hash{}}
+	outcome := Outcome{WithdrawnHashes: map[string][]index.Hash{}, isPlainOnly: map[string]bool{}}
 	results, err := p.importResults(ctx, importContent)
 	if err != nil {
 		return outcome, err
@@ -234,6 +239,7 @@ func (p *Plan) AddFinished(ctx context.Context, importContent deltabuild.ImportF
 		case len(entries) == 0:
 			pendingEntries, pendingPairs = append(pendingEntries, result.First), append(pendingPairs, pair)
 			outcome.Pending = append(outcome.Pending, PendingDelta{Path: result.First.Path, Pair: pair})
+			outcome.isPlainOnly[result.First.Path] = result.isPlainOnly
 		case len(withdrawnHashes) > 0:
 			outcome.WithdrawnHashes[pair.Target.Path] = append(outcome.WithdrawnHashes[pair.Target.Path],
 				withdrawnHashes...)
@@ -296,11 +302,16 @@ func (p *Plan) replacePendingEntries(
 	return nil
 }
 
-// SetPendingTimes completes the pending deltas that changes adds to a head of headTime.
-func (p *Planner) SetPendingTimes(changes *changeset.Set, headTime time.Time) {
+// SetPendingTimes completes the pending deltas that changes adds to a head of headTime. A prefetch stores the
+// published form, so it does not wait for a delta that yields only the plain one.
+func (p *Planner) SetPendingTimes(changes *changeset.Set, outcome Outcome, headTime time.Time) {
 	for entryIndex, entry := range changes.Entries {
 		if deltapath.IsPending(entry) {
-			changes.Entries[entryIndex].ModTime = headTime.Truncate(time.Second).Add(p.PrefetchWait)
+			wait := p.PrefetchWait
+			if outcome.isPlainOnly[entry.Path] {
+				wait = 0
+			}
+			changes.Entries[entryIndex].ModTime = headTime.Truncate(time.Second).Add(wait)
 		}
 	}
 }
