@@ -37,6 +37,7 @@ func TestBackgroundFallbackWithoutATrackerFollowsTheSwarmSize(t *testing.T) {
 	}{
 		{100, Demand{}, 0, maxFallbackDelay},
 		{200_000, Demand{}, maxRetryWait / 2, maxRetryWait + maxFallbackDelay},
+		{2_000_000, Demand{}, maxRetryWait / 2, maxRetryWait + maxFallbackDelay},
 		{200_000, Demand{Client: 1}, 0, maxFallbackDelay},
 	} {
 		r := newRecorder()
@@ -67,6 +68,20 @@ func TestClientEndsTheBackgroundClassOfADownload(t *testing.T) {
 	}
 	if !slices.Equal(classes, []bool{true, false}) || len(r.requests) == 0 {
 		t.Errorf("expected the classes [true false] and a server request, actual %v and %d", classes, len(r.requests))
+	}
+}
+
+func TestDownloaderDoesNotInheritTheClassOfItsSubscriber(t *testing.T) {
+	const clientID = 3
+	r := newRecorder()
+	r.start(Download{Blob: missingBlob}, discovery.FileReply{HolderCount: 2})
+	r.AddNeighbor(clientID, RemoteNeighbor)
+	r.HandleMessage(clientID, &sessionpb.Message{SubscribedKeys: []uint64{uint64(missingBlob.Key)}})
+	r.advanceBy(2 * activeMaintenanceInterval)
+	d := r.downloads.values[0]
+	if d.countAwaitingSubscribers() != 1 || !r.reportsBackground(r.neighbors.values[0], d) {
+		t.Errorf("expected the background class beside 1 awaiting subscriber, actual %t beside %d",
+			r.reportsBackground(r.neighbors.values[0], d), d.countAwaitingSubscribers())
 	}
 }
 

@@ -85,6 +85,15 @@ func TestMirrorsSendOnlyWhatKeepsTheSpeedFloor(t *testing.T) {
 	}
 }
 
+func TestMeasuredSlowDownlinkStretchesTheSchedule(t *testing.T) {
+	// Without the stretch, the mirror fills the downlink and sends 38% of the blob.
+	const maxMirrorShare = 0.2
+	test := waitCase{holderCount: 4, neighborRate: 0.6e6, downlinkRate: 1e6}
+	if _, share := test.playWait(); share > maxMirrorShare {
+		t.Errorf("expected a mirror share of at most %g, actual %g", maxMirrorShare, share)
+	}
+}
+
 func TestSignedRatesApplyWithoutATracker(t *testing.T) {
 	test := waitCase{lacksTracker: true, signedRate: 1, neighborRate: 1e6, downlinkRate: 1e8}
 	if _, share := test.playWait(); share > 0 {
@@ -140,14 +149,16 @@ func TestOnlyOtherWaitingClientsPostponeTheSchedule(t *testing.T) {
 func TestLargeCommonIndexesOfOneRefreshShareASchedule(t *testing.T) {
 	r := newRecorder()
 	var delays []time.Duration
-	for _, key := range []index.BlobKey{5000, 7000} {
+	for gapIndex, gap := range []time.Duration{maxIndexGap / 2, 2 * maxIndexGap, 0} {
+		key := index.BlobKey(5000 + 2000*gapIndex)
 		r.start(Download{Blob: index.Blob{Key: key, Size: waitBlob.Size}, IsIndex: true, Demand: Demand{Client: 1}},
 			discovery.FileReply{HolderCount: 9})
 		delays = append(delays, r.findFirstSpareRequest(key, scheduleStart))
 		r.StopDownload(key, true)
-		r.advanceBy(maxIndexGap / 2)
+		r.advanceBy(gap)
 	}
-	if delays[0] < time.Second || delays[0] > scheduleStart-indexLeadTime || delays[1] > activeMaintenanceInterval {
-		t.Errorf("expected a request after about 1 s and then one at once, actual after %v", delays)
+	isNewSchedule := func(delay time.Duration) bool { return delay >= time.Second && delay <= scheduleStart-indexLeadTime }
+	if !isNewSchedule(delays[0]) || delays[1] > activeMaintenanceInterval || !isNewSchedule(delays[2]) {
+		t.Errorf("expected requests after about 1 s, at once, and after about 1 s, actual after %v", delays)
 	}
 }
