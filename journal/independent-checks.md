@@ -98,3 +98,14 @@ A third check of the same kind found six bugs, which are fixed, and one misleadi
 | The summary of `status`. | "0 B, and 8.6 kB this month" compared files with the traffic that counts toward the limit. The line now names both. |
 
 The pages' scripts were only read: they insert no markup. `serve enable` and the systemd units were not tried.
+
+## Plain-only deltas, wrong pieces and mutations
+
+| Tried | Result |
+|---|---|
+| A prefetch of a zstd and a gzip package whose deltas stay pending, in an archive with `Plain-Hashes`. | Neither was stored after 40 s, although a prefetch cannot use such a delta. The peer cannot know the compression, so the origin now signs a wait of zero for these entries. The format is unchanged. A prefetch thereby also stops waiting for such a delta as an earlier link of a chain to an xz package. |
+| After 45781bdf and 02907951: four holders built to flip one bit in every 150th piece, and in a second run also in a third of the piece hash lists. Two downloaders of 60, 40 and 6 MB, one of them killed three times for each file. Its partial file of 40 MB was also corrupted before the restarts. | 64 wrong pieces and 5 wrong lists were sent. Every byte from the gateways and every final file was right. No partial file had a wrong block, except one in the file that the test had corrupted. The downloaders uploaded too, and in the second run, which checked it, only the four liars were banned. |
+| The fault schedule `peer/mixed-misbehavior`, and the lie `session.offers.blobs.key:randomize` with 10 peers. | Both passed. The other lies were not run: they falsify messages, not pieces. |
+| 36 one-line mutations: 21 of the wait's schedule, spare capacity and background downloads, and 15 of delta format 2 and the plain form. | 32 failed a test. Four of the scheduler did not, and now do: no stretch for a measured downlink, no new schedule for a later refresh, no upper limit of the delay without a tracker, and a downloader that inherits its subscriber's class. |
+
+Not tried: apt itself beside the lying holders, and mutations for the tests of the delta workers' pool.
