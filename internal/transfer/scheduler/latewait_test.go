@@ -157,7 +157,9 @@ func TestLargeCommonIndexesOfOneRefreshShareASchedule(t *testing.T) {
 		r.StopDownload(key, true)
 		r.advanceBy(gap)
 	}
-	isNewSchedule := func(delay time.Duration) bool { return delay >= time.Second && delay <= scheduleStart-indexLeadTime }
+	isNewSchedule := func(delay time.Duration) bool {
+		return delay >= time.Second && delay <= scheduleStart-indexLeadTime
+	}
 	if !isNewSchedule(delays[0]) || delays[1] > activeMaintenanceInterval || !isNewSchedule(delays[2]) {
 		t.Errorf("expected requests after about 1 s, at once, and after about 1 s, actual after %v", delays)
 	}
