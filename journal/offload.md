@@ -82,7 +82,8 @@ hurrying the rare ones bought nothing. Benchmarks that give such a job the stric
 - The downlink counted as measured whenever the rate stopped growing, also when the schedule itself held it. One case of `slow-holders` took 6.55 s.
   A measurement now needs a full window, and idle mirrors take over the last pieces from slow neighbors: 5.24 s.
 - Any pause of the mirrors first excluded common files. A fast mirror that was still ramping beside faster neighbors caused one, and
-  `short-lived` took 14.5 s against a floor of 12.9 s. Only slow mirrors and a refusal now do: 11.1 s.
+  `short-lived` took 14.5 s against a floor of 12.9 s. Only slow mirrors, a refusal and a missing package now do: 11.1 s. Without
+  the last, real reference storms took 44 to 54 MB for late waits.
 - Counting a downlink as measured when its peak is below the schedule's rate saved 2% of the bytes and cost 5% of the p99.
 - Without a tracker, files had no answer and passed for common ones. A unit test found that.
 
@@ -104,3 +105,25 @@ relay gave 466 s, and also withholding them from other relays 454 s. A partition
 With 250 peers, seed 8101 has a wire time of 23.0 s and a simulated p99 of 29.3 s. Uplinks idle for 2.2 s in the first 4 s, when little demand has
 started and the new files have not left the origin; for 1.7 s on the plateau, at 94%; and for 0.7 s at the end. Wire time + 4 s needs 2.3 s of those.
 A steeper pacer, remembered uplinks and the resumed window each changed the p99 of 8 storms by under 2%. The limit for each neighbor gave 1 to 4%.
+
+## Real processes
+
+Commit dd8fa98d alternated with f16bded on seeds 9201 to 9203, which were not tuned on. The three scenarios shared 32 cores, which peaked at
+86 to 94%, and four of the six production storms failed the test bed's check of its round trips. Scheduling delay slows the pacers, so these figures are not final.
+
+| Scenario | Version | p99, s | Server MB | Limit, MB |
+|---|---|---|---|---|
+| `production-storm`, 60 peers | f16bded | 52.8, 49.2, 94.9 | 2,269, 2,326, 7,023 | 236, 313, 351 |
+| | Current | 50.4, 49.0, 85.6 | **2,033, 806, 1,873** | |
+| `production-installs`, 60 peers | f16bded | 11.7, 10.9, 10.4 | 1,047, 783, 906 | 352, 319, 340 |
+| | Current | 11.3, **11.1, 11.4** | **386**, 243, 264 | |
+| `storm`, 100 peers | f16bded | 20.1, 30.0, 38.3 | 44, 96, 83 | 50, 170, 63 |
+| | Current | **24.4**, 27.3, 38.3 | 45, 107, **97** | |
+
+Single runs on a loaded host: `production-day` with 200 peers sent 501 MB (limit 688) on seed 8101. On a saturated one,
+`production-day-prefetch` sent **429** MB (307) and `ephemeral-installs` **821** MB (545).
+
+**The production storm remains a miss**, and the simulator, at 212 MB, does not predict it. Its roofline is 3.8 Gbit/s of uplinks, against the 2 Gbit/s
+of the mirrors that the schedule follows. Real peers reached about 1.5 to 2 Gbit/s, because the 300 Mbit/s uplinks stayed under half used. Many waits then fall behind
+together, and the mirrors' BBR connections displace the sessions. Besides the attempts above, a later catch-up for downlinks that
+have proved fast changed nothing in the simulator, and gave 754 MB on seed 9202. The next step is a trace of a fast uplink's pacer in a real run on an idle host.
