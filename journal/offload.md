@@ -82,8 +82,10 @@ hurrying the rare ones bought nothing. Benchmarks that give such a job the stric
 - The downlink counted as measured whenever the rate stopped growing, also when the schedule itself held it. One case of `slow-holders` took 6.55 s.
   A measurement now needs a full window, and idle mirrors take over the last pieces from slow neighbors: 5.24 s.
 - Any pause of the mirrors first excluded common files. A fast mirror that was still ramping beside faster neighbors caused one, and
-  `short-lived` took 14.5 s against a floor of 12.9 s. Only slow mirrors, a refusal and a missing package now do: 11.1 s. Without
-  the last, real reference storms took 44 to 54 MB for late waits.
+  `short-lived` took 14.5 s against a floor of 12.9 s. Outside a storm, a fast mirror no longer does: 11.1 s.
+  That exception first applied in storms too, and real reference storms took 44 and 54 MB for late waits (seeds 33 and 9203). A missing package
+  that pauses common files made it 37 and 41 MB, and no exception in a storm 22 and 35 MB, in single runs on a loaded host. Those last runs recognized
+  a storm by the load time, which broke `short-lived` again; it is now 7 downloading neighbors.
 - Counting a downlink as measured when its peak is below the schedule's rate saved 2% of the bytes and cost 5% of the p99.
 - Without a tracker, files had no answer and passed for common ones. A unit test found that.
 
