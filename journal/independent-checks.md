@@ -97,7 +97,8 @@ A third check of the same kind found six bugs, which are fixed, and one misleadi
 | A key rotation, a disk that keeps only the keys and the state, and 8,000 packages beside a small suite. | The peer followed. The rotation needs `--offline`, which the guide omitted. The small suite was published after 0.4 s and the large one after 22 s; one more package took three requests. |
 | The summary of `status`. | "0 B, and 8.6 kB this month" compared files with the traffic that counts toward the limit. The line now names both. |
 
-The pages' scripts were only read: they insert no markup. `serve enable` and the systemd units were not tried.
+The pages' scripts were only read: they insert no markup. With these fixes, `packaging/test/boot` passed every step in 12 minutes under emulation.
+It runs `serve enable`, `join`, a kill and a reinstallation under the real systemd units.
 
 ## Plain-only deltas, wrong pieces and mutations
 
