@@ -39,6 +39,7 @@ over 60 seeds of a small storm, p50, p99 and server bytes moved by 0.1, 0.2 and 
 |---|---|
 | 1. Locks per file, fewer announces, shedding | **Collapse**: p99 44 s, 39,531 announces unanswered, 83,389 peers without a tracker, 5.3 GB. The table was 20% of the time, garbage collection 25%, and yamux, the generator's multiplexer, over 13%. |
 | 2. A plain multiplexer; overlapped cache misses in a cover; no timer change per read; half the sources when busy; the backlog in front of the table | No collapse: every announce answered, no peer without a tracker, 2.8 GB, but p99 13.5 s. At 7,000 a second, 0.9 s. |
+| 3. No pending timer is moved forward; two errors of the measurement corrected | p50 1.2 ms, **p99 905 ms**, 2.3 GB, 1.5 ms of CPU per upgrade over 40 s. At 5,000 a second, 310 ms. |
 
 The changes within an attempt were not measured separately.
 
@@ -48,6 +49,16 @@ The changes within an attempt were not measured separately.
 - **Timers.** The Go runtime scans a processor's whole timer heap when a pending timer is reset to a time that has come. A stream did that whenever a reply followed a delayed message,
   and the heap holds a read deadline for every connection. The scheduler took 11 s of a 12 s profile of attempt 2, about one core in eight.
 - **Two errors of the measurement** in attempt 2: the peers connected so fast that their reachability tests were deferred into the storm, and shed relay requests counted as awaited.
+
+| With attempt 3 | Target | Result | Attempt 1; 2 |
+|---|---|---|---|
+| Memory per peer | 24 kB | 22.3 and 23.4 kB; 24.2 with 19,000 sockets | |
+| 3 x 6 cores, 200,000 peers, one killed: p99 | 500 ms | **535 ms**; 139 ms with 5 x 4 cores | 17 s; 18 s, both with a saturated generator |
+| All restarted: leases of held files | 0 | 0. Server bytes are not measured. | 0; 0 |
+| 15 trackers, at an eighth of the size: load | 50% | **71%** in the busiest second, about 55% during the starts | ; 90% |
+
+What remains is flat: a cover is a fifth of the time, writes, garbage collection and connect requests about a tenth each, and cache misses dominate all of them.
+The tail at half load is probably garbage collection, which was not confirmed. Next: fewer connect requests, and pooled messages.
 
 ## Admission
 
