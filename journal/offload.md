@@ -129,3 +129,7 @@ Single runs on a loaded host: `production-day` with 200 peers sent 501 MB (limit
 of the mirrors that the schedule follows. Real peers reached about 1.5 to 2 Gbit/s, because the 300 Mbit/s uplinks stayed under half used. Many waits then fall behind
 together, and the mirrors' BBR connections displace the sessions. Besides the attempts above, a later catch-up for downlinks that
 have proved fast changed nothing in the simulator, and gave 754 MB on seed 9202. The next step is a trace of a fast uplink's pacer in a real run on an idle host.
+
+Alone on a host (peak 57% CPU), commit f4f3af19 sent **734 MB** against a limit of 340 on seed 9331, in one run; 386 MB were for late waits. The 300 Mbit/s uplinks
+peaked at 52%. The mirrors were nearly idle from second 7 to 18, and sent most of their bytes afterwards. Four machines with a downlink of 20 Mbit/s took 49 to 57 MB each,
+although others of that class finished as soon with 1 MB. So the schedule probably fails to recognize some full downlinks. That is not confirmed.
