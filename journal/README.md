@@ -147,3 +147,4 @@ The last column names what a later entry replaces.
 | [parallel-simulator](parallel-simulator.md) | Simulating 50,000 peers | |
 | [multi-host](multi-host.md) | Storms on separate machines | |
 | [early-measurements](early-measurements.md) | Capacity, longevity and storage figures of version 0.1 | |
+| [measurements-before-0.2.1](measurements-before-0.2.1.md) | Storms, random workloads and other scenarios before 0.2.1 | |
