@@ -122,6 +122,8 @@ The last column names what a later entry replaces.
 | [suite-acceptance](suite-acceptance.md) | Accepting the suites that apt accepts | |
 | [tracker-replication](tracker-replication.md) | How trackers share their source tables | |
 | [tracker-throughput](tracker-throughput.md) | Answering 5,000 announces per second | |
+| [tracker-all-cores](tracker-all-cores.md) | Locks for each file, admission, memory and replication, on recorded traffic | |
+| [fewer-announces](fewer-announces.md) | What a peer tells its tracker, and when | |
 
 ## Tests and benchmarks
 
