@@ -150,3 +150,5 @@ The last column names what a later entry replaces.
 | [multi-host](multi-host.md) | Storms on separate machines | |
 | [early-measurements](early-measurements.md) | Capacity, longevity and storage figures of version 0.1 | |
 | [measurements-before-0.2.1](measurements-before-0.2.1.md) | Storms, random workloads and other scenarios before 0.2.1 | |
+| [scenario-library](scenario-library.md) | One library and one runner for the scenarios | |
+| [leads-of-publishing](leads-of-publishing.md), [leads-of-store-and-deltas](leads-of-store-and-deltas.md) | Suspected bugs of 0.2.1, and their reproductions | |

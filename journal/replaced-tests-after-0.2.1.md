@@ -77,3 +77,14 @@ This check is model-labelled too. Its author wrote none of the changes, and read
 | `cli/doctor-names-applicable-fix` | It accepts the advice to restart the origin, also for a running one. Otherwise stricter. |
 | `TestEarlyFetchLeavesNoMissInACache`, `TestCheckOfANewSuiteLeavesNoMissOfItsReleaseFile`, `TestHolePunchConnectsTwoHostsThatBlockInboundConnections` | Stricter. |
 | Scripts that lost a failure marker or gained a variant; tests that follow new signatures; the other tests of `doctor`, `monitoring`, `rotation`, `sourcetable` and `report/` | As strict or stricter. |
+
+## Later changes, without an independent check
+
+| Tests | Change |
+|---|---|
+| `TestEffectsOutlastAFullOutboxAndAPeerThatNeverReads` | Now `TestEffectsOutlastAPeerThatNeverReads`, because the tracker has no outbox. |
+| `BenchmarkTableAnnounce` | Removed with its synthetic workload. The load generator replays recorded traffic. |
+| `TestHashBlobGivesTheSameHashesOnTwoCores` | Renamed `...OnSeveralCores`. |
+| `TestSchedulerIsNoSlowerAndUsesServersNoMore`, `shared-router` | The limit of server bytes fell from 15.7 to 10.1 MB, and [rose to 12.5](fewer-announces.md#two-tests-depended-on-one-draw). |
+| `recovery/restored-origin-withdraws-deltas` | Its publish now needs `--delta-timeout` to wait for the delta. It requires the deletion of every segment. |
+| `packaging/test/guest` | The downgrade to 0.1.0 runs `apt disable` first, and the mirror may get a request for `InRelease`. Both are changed promises. |
