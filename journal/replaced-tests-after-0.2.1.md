@@ -88,3 +88,4 @@ This check is model-labelled too. Its author wrote none of the changes, and read
 | `TestSchedulerIsNoSlowerAndUsesServersNoMore`, `shared-router` | The limit of server bytes fell from 15.7 to 10.1 MB, and [rose to 12.5](fewer-announces.md#two-tests-depended-on-one-draw). |
 | `recovery/restored-origin-withdraws-deltas` | Its publish now needs `--delta-timeout` to wait for the delta. It requires the deletion of every segment. |
 | `packaging/test/guest` | The downgrade to 0.1.0 runs `apt disable` first, and the mirror may get a request for `InRelease`. Both are changed promises. |
+| `TestHolePunchConnectsTwoHostsThatBlockInboundConnections` | **Looser:** the [open race](real-networks.md) between routers that send ICMP errors failed a CI run. It is now an expected failure, in at most one of those six cases. |
