@@ -89,3 +89,4 @@ This check is model-labelled too. Its author wrote none of the changes, and read
 | `recovery/restored-origin-withdraws-deltas` | Its publish now needs `--delta-timeout` to wait for the delta. It requires the deletion of every segment. |
 | `packaging/test/guest` | The downgrade to 0.1.0 runs `apt disable` first, and the mirror may get a request for `InRelease`. Both are changed promises. |
 | `TestHolePunchConnectsTwoHostsThatBlockInboundConnections` | **Looser:** the [open race](real-networks.md) between routers that send ICMP errors failed a CI run. It is now an expected failure, in at most one of those six cases. |
+| `transfer/plain-file-resumes-at-another-mirror` | It runs with the idle-host scripts; its limits are unchanged. `--corrupt` exceeded its 10 kB of excess by 13 kB in a loaded CI run, and by 1 to 2 kB in 5 of 24 parallel runs. In 12 runs each, 13696d09 sent as much as the current program. Probably the mirror keeps writing to a response that a delayed peer is about to close; that is not confirmed. |

@@ -7,6 +7,7 @@ Expected: the right bytes arrive within the case's timeout, and the mirrors send
 mirror's bytes are wrong, so they send it twice. In the control, every mirror is fast and correct.
 """
 # variants: --second-is-slow --third-lacks-file --corrupt
+# needs-idle-host
 
 from lib import IS_CONTROL
 
