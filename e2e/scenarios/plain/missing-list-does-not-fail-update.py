@@ -3,11 +3,11 @@
 
 Trigger: the peer and the origin are down, and the archive's mirror lacks the list that its release file names, as one of
 debmirror does. So do another repository and a file: source. With --stale they have a list with other content instead.
-With --ulimit, pkgswarm cannot start.
+With --ulimit, pkgswarm cannot start. With --uninstalled, its binary is gone, and `apt disable` has not run.
 Expected, on apt 2.6 and apt 3: two updates succeed without a warning or an Err line for the list, and dpkg gets the published files.
 The control keeps the lists, and has no other http repository.
 """
-# variants: --stale --ulimit
+# variants: --stale --ulimit --uninstalled
 from lib import IS_CONTROL
 
 import re
@@ -38,6 +38,8 @@ def check_promise():
         for directory in [] if IS_CONTROL else [site.mirror.directory, other.directory]:
             damage_list(directory)
         for machine, _ in machines:
+            if "--uninstalled" in sys.argv:
+                site.mount_file_system(machine.root / "usr/bin/pkgswarm", "--bind", "/dev/null")
             shutil.copytree(other.directory, machine.root / "repository")
             machine.write_file("etc/apt/sources.list.d/other.list",
                                "deb file:/repository stable main\n" + ("" if IS_CONTROL else f"deb {other.url} stable main\n"))

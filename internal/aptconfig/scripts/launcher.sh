@@ -1,12 +1,14 @@
 #!/bin/sh
 # Written by "pkgswarm apt enable". Without pkgswarm, apt's own method runs.
-[ -x '@PROGRAM@' ] || exec '/usr/lib/apt/methods/@SCHEME@'
 [ -z "$PKGSWARM_USE_STOCK_METHOD" ] || exec '/usr/lib/apt/methods/@SCHEME@'
 # shellcheck source-path=SCRIPTDIR source=functions.sh
 . '@SCRIPT_DIRECTORY@/functions'
 
-# filter_requests copies apt's messages, but answers each request for a withdrawn file on descriptor 3. It answers one
-# for Plain-Hashes with an empty file, as pkgswarm does after a failure: apt's own method could fail the update.
+is_installed() { [ -x '@PROGRAM@' ]; }
+
+# filter_requests copies apt's messages, but answers each request for a withdrawn file on descriptor 3, if pkgswarm is
+# installed. It answers one for Plain-Hashes with an empty file, as pkgswarm does after a failure: apt's own method could
+# fail the update.
 filter_requests() {
 	withdrawals=$(print_saved_withdrawals) settings='' has_fetched='' is_download_only=''
 	message='' uri='' hash='' is_index='' is_in_cache='' list_path='' hashes=''
@@ -23,7 +25,7 @@ filter_requests() {
 		'Filename: '*_Plain-Hashes) list_path=${line#* } ;;
 		'Filename: '*/archives/partial/*) is_in_cache=1 ;;
 		'')
-			[ -z "$is_index" ] || hash=''
+			[ -z "$is_index" ] && is_installed || hash=''
 			# The hook asks the servers about the files that apt installs from its cache.
 			if [ -n "$hash" ] && [ -z "$has_fetched" ] && { [ -z "$is_in_cache" ] || [ -n "$is_download_only" ]; }; then
 				withdrawals=$withdrawals$newline$(fetch_withdrawals "$settings") has_fetched=1
@@ -42,9 +44,9 @@ filter_requests() {
 }
 
 scheme='@SCHEME@'
-if ! can_start_program; then
+if ! is_installed || ! can_start_program; then
 	[ "${scheme#mirror}" = "$scheme" ] || exec '/usr/lib/apt/methods/@SCHEME@' # A mirror list only redirects.
-	if ! is_on_hold; then
+	if ! is_installed || ! is_on_hold; then
 		exec 3>&1
 		# The first line is the filter's process ID. apt sees the method's exit only once the filter has ended too.
 		{
