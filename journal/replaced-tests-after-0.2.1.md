@@ -32,6 +32,17 @@ and the multi-host driver. "Changed promise" means that the project's design end
 | `TestUpgradesContinueOnANearlyFullDisk` has `--retained-generations 1` | **Weaker**, because P3 now protects every served generation: with the default retention, a small store refuses packages where f16bded evicted. A new test checks the refusal and its end. |
 | `TestStateOfEveryReleaseOpensWhole` | Stricter: three releases instead of one. |
 
+## Removed tests that the groups above do not name
+
+| Test of f16bded | Successor | Commit |
+|---|---|---|
+| `TestCleanKeepsTheCurrentGenerationAndTheOneLastServed` | `TestCleanKeepsTheCurrentGenerationAndEveryServedOne` | 7d4202e5 |
+| `TestEquallySlowMirrorsWithoutPieceHashesCostTwoTimeouts` | `TestEquallySlowMirrorsWithoutPieceHashesSendEachByteOnce` | cba0a707 |
+| `TestDownloadLimitStartsNoHedgedTransfer`, `TestDryRunKeepsTheSlowTransferUnlessARestartIsFaster` | None: hedging is gone. `TestLateSlowdownResumesAtAnotherMirror` tests resumption. | cba0a707 |
+| `TestOnlyAPlausibleDateReplacesALaterOneInTheFuture` | `TestOlderDateReplacesOneInTheFutureOnlyForTheNamedSuite` | 3fd20296 |
+| `TestPromiseHoldsUnlessItIsAKnownIssue` | The runner `e2e/scenarios/run` | 45d781f8 |
+| `TestStateOfThePreviousReleaseOpensWhole` | `TestStateOfEveryReleaseOpensWhole` | c7d5a373 |
+
 ## A promise that became narrower
 
 A mirror that has a package but not yet its release file is no longer used for it, even while every content server is down. f16bded used it.
