@@ -35,6 +35,10 @@ func decodeProfile(encoded *trackerpb.Profile, observed netip.AddrPort) (sourcet
 		return sourcetable.Profile{}, nil, fmt.Errorf("%w: profile with port %d, sharing %d and a region of %d bytes",
 			trackerwire.ErrMalformed, encoded.ListenPort, encoded.Sharing, len(encoded.Region))
 	}
+	site, err := trackerwire.DecodeSiteNetworks(encoded.SiteNetworks)
+	if err != nil {
+		return sourcetable.Profile{}, nil, err
+	}
 	profile := sourcetable.Profile{Sharing: discovery.Sharing(encoded.Sharing), Region: encoded.Region}
 	profile.Address, profile.IsReconnection = observed, encoded.IsReconnection
 	probeTargets := []netip.AddrPort{netip.AddrPortFrom(observed.Addr(), uint16(encoded.ListenPort))}
@@ -43,8 +47,9 @@ func decodeProfile(encoded *trackerpb.Profile, observed netip.AddrPort) (sourcet
 		isBehindNAT := local.Addr() != observed.Addr() &&
 			transport.ClassifyAddress(local.Addr()) == transport.ScopePrivate
 		profile.IsPortTranslated = isBehindNAT && local.Port() != observed.Port()
-		if isBehindNAT || (local.Addr() == observed.Addr() && local.Addr().Is6()) {
-			profile.LANAddress = local
+		profile.SiteGroup, _ = site.DeriveGroup(observed.Addr())
+		if isBehindNAT || (local.Addr() == observed.Addr() && (local.Addr().Is6() || profile.SiteGroup != 0)) {
+			profile.LANAddress, profile.SiteProof = local, discovery.SiteProof(encoded.SiteProof)
 		}
 		second := trackerwire.DecodeAddress(encoded.Ipv6Address)
 		if observed.Addr().Is4() && second.Addr().Is6() &&

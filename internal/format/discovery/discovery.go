@@ -22,6 +22,8 @@ type Contact struct {
 	Reachable bool
 	// Local is set if the contact is on the receiver's LAN.
 	Local bool
+	// SiteProof is zero unless the contact and the receiver have site names and the same public address.
+	SiteProof SiteProof `json:"-"`
 }
 
 // FileRequest registers its sender as a downloader of one blob.

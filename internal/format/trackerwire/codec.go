@@ -79,25 +79,35 @@ func DecodeAddress(encoded []byte) netip.AddrPort {
 	return netip.AddrPortFrom(address.Unmap(), binary.LittleEndian.Uint16(encoded[portOffset:]))
 }
 
-// EncodeContact returns 15 bytes for an IPv4 contact and 27 for an IPv6 one.
+// EncodeContact returns 15 bytes for an IPv4 contact and 27 for an IPv6 one, and 8 more with a site proof.
 func EncodeContact(contact discovery.Contact) []byte { return AppendContact(nil, contact) }
 
 // AppendContact appends the result of [EncodeContact].
 func AppendContact(buffer []byte, contact discovery.Contact) []byte {
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(contact.ID))
-	return AppendAddress(append(buffer, byte(packBits(contact.Reachable, contact.Local))), contact.Address)
+	buffer = append(buffer, byte(packBits(contact.Reachable, contact.Local, contact.SiteProof != 0)))
+	if contact.SiteProof != 0 {
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(contact.SiteProof))
+	}
+	return AppendAddress(buffer, contact.Address)
 }
 
 // DecodeContact is the inverse of [EncodeContact].
 func DecodeContact(encoded []byte) (discovery.Contact, error) {
-	address := DecodeAddress(encoded[min(len(encoded), contactHeaderSize):])
+	const proofSize = 8
+	var proof discovery.SiteProof
+	body := encoded[min(len(encoded), contactHeaderSize):]
+	if len(body) >= proofSize && encoded[contactHeaderSize-1]&4 != 0 {
+		proof, body = discovery.SiteProof(binary.LittleEndian.Uint64(body)), body[proofSize:]
+	}
+	address := DecodeAddress(body)
 	if !address.IsValid() {
 		return discovery.Contact{}, fmt.Errorf("%w: contact of %d bytes", ErrMalformed, len(encoded))
 	}
 	flags := encoded[contactHeaderSize-1]
 	return discovery.Contact{
 		ID: discovery.PeerID(binary.LittleEndian.Uint64(encoded)), Address: address, Reachable: flags&1 != 0,
-		Local: flags&2 != 0,
+		Local: flags&2 != 0, SiteProof: proof,
 	}, nil
 }
 

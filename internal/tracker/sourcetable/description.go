@@ -35,8 +35,11 @@ type Profile struct {
 	Description
 	// LANAddress is given only to peers in the same address group. It is invalid for a peer without one.
 	LANAddress netip.AddrPort
-	Sharing    discovery.Sharing
-	Region     string
+	// SiteGroup, unless zero, replaces the address group of Address for that purpose.
+	SiteGroup discovery.AddressGroup
+	SiteProof discovery.SiteProof
+	Sharing   discovery.Sharing
+	Region    string
 	// IsReconnection is set if the peer has lost its previous connection to a tracker.
 	IsReconnection bool
 }
@@ -51,11 +54,14 @@ type descriptor struct {
 	network  uint32
 	region   uint32
 	scope    uint8
+	// hasSiteGroup is set if the group of lan may span several networks.
+	hasSiteGroup bool
 }
 
 type lanMembership struct {
-	address netip.AddrPort
-	group   *addressGroup
+	address   netip.AddrPort
+	group     *addressGroup
+	siteProof discovery.SiteProof
 }
 
 // withDescription returns a copy of d that has description.
@@ -84,14 +90,19 @@ func (d *descriptor) addressGroup() discovery.AddressGroup {
 func (d *descriptor) canDialIPv6() bool { return d.HasIPv6 || d.Address.Addr().Is6() }
 
 func (d *descriptor) sharesLAN(other *descriptor) bool {
-	return d.lan != nil && other.lan != nil && d.network == other.network && d.lan.group == other.lan.group
+	return d.lan != nil && other.lan != nil && (d.network == other.network || d.hasSiteGroup) &&
+		d.lan.group == other.lan.group
 }
 
 // buildContact returns d's contact for receiver. It returns false if they have no
 // address family in common, or d's address has a narrower scope than receiver's.
 func (d *descriptor) buildContact(receiver *descriptor) (discovery.Contact, bool) {
 	if d.sharesLAN(receiver) {
-		return discovery.Contact{ID: d.id, Address: d.lan.address, Reachable: true, Local: true}, true
+		contact := discovery.Contact{ID: d.id, Address: d.lan.address, Reachable: true, Local: true}
+		if receiver.lan.siteProof != 0 && d.addressGroup() == receiver.addressGroup() {
+			contact.SiteProof = d.lan.siteProof
+		}
+		return contact, true
 	}
 	isUsable := receiver.canDialIPv6()
 	if d.Address.Addr().Is4() {

@@ -56,6 +56,7 @@ type Config struct {
 	OnAuthenticated func(netip.Addr)
 	// Region selects the trackers to prefer. It may be empty.
 	Region  string
+	Site    discovery.Site
 	Sharing Sharing
 	Logger  *slog.Logger
 

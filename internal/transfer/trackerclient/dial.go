@@ -68,11 +68,14 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 	defer context.AfterFunc(ctx, conn.stream.Close)()
 
 	localAddress := socket.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	lanAddress := netip.AddrPortFrom(localAddress, c.config.ListenPort)
 	profile := &trackerpb.Profile{
 		ListenPort:   uint32(cmp.Or(conn.settings.mappedPort, c.config.ListenPort)),
 		Sharing:      uint32(conn.settings.sharing),
 		Region:       c.config.Region,
-		LocalAddress: trackerwire.AppendAddress(nil, netip.AddrPortFrom(localAddress, c.config.ListenPort)),
+		LocalAddress: trackerwire.AppendAddress(nil, lanAddress),
+		SiteProof:    uint64(c.config.Site.ComputeProof(c.config.Identity.ID(), lanAddress)),
+		SiteNetworks: trackerwire.EncodeSiteNetworks(c.config.Site),
 
 		IsReconnection:    isReconnection,
 		CountsGenerations: true,
@@ -99,7 +102,9 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 	}
 	// The peers of one LAN must meet at one tracker, which alone knows their private addresses.
 	observedAddress := self.Address.Addr()
-	if observedAddress != localAddress || (observedAddress.Is6() && !observedAddress.IsLoopback()) {
+	if group, hasGroup := c.config.Site.DeriveGroup(observedAddress); hasGroup {
+		conn.selector = uint64(group)
+	} else if observedAddress != localAddress || (observedAddress.Is6() && !observedAddress.IsLoopback()) {
 		conn.selector = uint64(discovery.DeriveAddressGroup(observedAddress))
 	}
 	return conn, nil

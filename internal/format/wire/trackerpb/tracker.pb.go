@@ -397,8 +397,12 @@ type Profile struct {
 	// Always set. Without it, a tracker of protocol version 0 suppresses jumps of the generation for 30 days.
 	CountsGenerations bool `protobuf:"varint,6,opt,name=counts_generations,json=countsGenerations,proto3" json:"counts_generations,omitempty"`
 	// The peer has lost its previous connection to a tracker.
-	IsReconnection  bool   `protobuf:"varint,7,opt,name=is_reconnection,json=isReconnection,proto3" json:"is_reconnection,omitempty"`
-	ProtocolVersion uint32 `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	IsReconnection bool `protobuf:"varint,7,opt,name=is_reconnection,json=isReconnection,proto3" json:"is_reconnection,omitempty"`
+	// The proof of the site name for local_address, or 0. The peer then also accepts contacts with proofs.
+	SiteProof uint64 `protobuf:"fixed64,13,opt,name=site_proof,json=siteProof,proto3" json:"site_proof,omitempty"`
+	// The site's networks, each as an address of 4 or 16 bytes and one byte of prefix length.
+	SiteNetworks    [][]byte `protobuf:"bytes,14,rep,name=site_networks,json=siteNetworks,proto3" json:"site_networks,omitempty"`
+	ProtocolVersion uint32   `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -480,6 +484,20 @@ func (x *Profile) GetIsReconnection() bool {
 		return x.IsReconnection
 	}
 	return false
+}
+
+func (x *Profile) GetSiteProof() uint64 {
+	if x != nil {
+		return x.SiteProof
+	}
+	return 0
+}
+
+func (x *Profile) GetSiteNetworks() [][]byte {
+	if x != nil {
+		return x.SiteNetworks
+	}
+	return nil
 }
 
 func (x *Profile) GetProtocolVersion() uint32 {
@@ -1845,7 +1863,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"from_peers\x18\x01 \x01(\x04R\tfromPeers\x12!\n" +
 	"\ffrom_mirrors\x18\x02 \x01(\x04R\vfromMirrors\x12\x1f\n" +
 	"\vfrom_origin\x18\x03 \x01(\x04R\n" +
-	"fromOrigin\"\xa7\x02\n" +
+	"fromOrigin\"\xeb\x02\n" +
 	"\aProfile\x12\x1f\n" +
 	"\vlisten_port\x18\x01 \x01(\rR\n" +
 	"listenPort\x12\x18\n" +
@@ -1854,7 +1872,10 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\rlocal_address\x18\x04 \x01(\fR\flocalAddress\x12!\n" +
 	"\fipv6_address\x18\x05 \x01(\fR\vipv6Address\x12-\n" +
 	"\x12counts_generations\x18\x06 \x01(\bR\x11countsGenerations\x12'\n" +
-	"\x0fis_reconnection\x18\a \x01(\bR\x0eisReconnection\x12)\n" +
+	"\x0fis_reconnection\x18\a \x01(\bR\x0eisReconnection\x12\x1d\n" +
+	"\n" +
+	"site_proof\x18\r \x01(\x06R\tsiteProof\x12#\n" +
+	"\rsite_networks\x18\x0e \x03(\fR\fsiteNetworks\x12)\n" +
 	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\"M\n" +
 	"\x06Report\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\fR\fstateVersion\x12\x1e\n" +
