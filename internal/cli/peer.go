@@ -53,6 +53,8 @@ func newPeerCommand() *cobra.Command {
 		"dpkg's status `FILE`, for deltas and --prefetch installed")
 	flags.StringVar(&settings.ExportDirectory, "export-directory", "",
 		"`DIR` to keep as a plain mirror; requires --prefetch all")
+	flags.StringSliceVar(&settings.ExportArchitectures, "export-architecture", nil,
+		"`NAME` of an architecture, or \"source\", to copy and export; repeatable (default: every one)")
 	flags.StringVar(&settings.KeyPath, "key", "",
 		"run as the replica that has this key `FILE`, with --listen on its address; requires --prefetch all")
 	flags.Var(&settings.MaxStoreSize, maxStoreSizeFlag,

@@ -76,6 +76,8 @@ type Config struct {
 	DpkgStatusPath string
 	// ExportDirectory, if set, requires PrefetchAll.
 	ExportDirectory string
+	// ExportArchitectures, unless empty, limits what the peer copies and exports. It requires ExportDirectory.
+	ExportArchitectures []string
 	// KeyPath, if set, makes the peer the roster's replica that has this key. It requires PrefetchAll.
 	KeyPath string
 
@@ -120,6 +122,9 @@ func (c *Config) validate() error {
 	case c.ExportDirectory != "" && c.Prefetch != PrefetchAll:
 		reason := fmt.Sprintf("requires prefetch %q, actual %q", PrefetchAll, c.Prefetch)
 		return config.ValueError{Key: "export-directory", Value: c.ExportDirectory, Reason: reason}
+	case len(c.ExportArchitectures) > 0 && c.ExportDirectory == "":
+		const reason = "requires export-directory"
+		return config.ValueError{Key: "export-architecture", Value: c.ExportArchitectures, Reason: reason}
 	case c.PollInterval < minInterval:
 		return config.ValueError{Key: "poll-interval", Value: c.PollInterval, Reason: tooShort}
 	case c.MirrorCheckInterval < minInterval:

@@ -46,6 +46,7 @@ func (p *peer) createSwitcher() *generation.Switcher {
 		Exporter: p.exporter, Fetcher: p.fetcher, Logger: p.logger,
 		ExportStatePath:  p.formatStatePath(exportStateName),
 		IsReplica:        p.config.Prefetch == PrefetchAll,
+		Selection:        p.config.ExportArchitectures,
 		Architectures:    p.config.Architectures,
 		MaxRetryDelay:    time.Duration(p.config.PollInterval),
 		IsInRollout:      p.isInRollout,

@@ -147,6 +147,13 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.catalog.Close()) }()
+	if head, hasHead := p.catalog.Head(); hasHead {
+		if err := export.Selection(config.ExportArchitectures).CheckArchitectures(head); err != nil {
+			return daemonconfig.ValueError{
+				Key: "export-architecture", Value: config.ExportArchitectures, Reason: err.Error(),
+			}
+		}
+	}
 	p.local, err = localstate.OpenWithDefaults(p.formatStatePath(localStateName), p.swarm, p.readLocalDefaults(),
 		logger)
 	if err != nil {

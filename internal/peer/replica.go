@@ -139,6 +139,8 @@ func (c *Config) validateReplica() error {
 			Key: "key", Value: c.KeyPath,
 			Reason: fmt.Sprintf("requires prefetch %q, actual %q", PrefetchAll, c.Prefetch),
 		}
+	case len(c.ExportArchitectures) > 0:
+		return daemonconfig.ValueError{Key: "export-architecture", Value: c.ExportArchitectures, Reason: reason}
 	case c.MaxStoreSize != 0:
 		return daemonconfig.ValueError{Key: "max-store-size", Value: c.MaxStoreSize, Reason: reason}
 	case c.Sharing != SharingInternet:

@@ -44,6 +44,8 @@ type Generation struct {
 	RosterState *index.SignedState
 	// Objects lists the snapshots, deltas and histories.
 	Objects []index.Location
+	// Selection limits the files of Catalog, but not Objects.
+	Selection Selection
 	// AllowsMissingFiles leaves out the live files that are not stored. Withdrawn ones are always left out.
 	AllowsMissingFiles bool
 	// IsExported is set if the state in the export directory has the head of Catalog.

@@ -136,7 +136,7 @@ func TestRefreshRepairsTheExportedTreeInPlace(t *testing.T) {
 		testcheck.RequireNoError(t, errors.Join(tree.RemoveAll("deleted"), tree.Remove("changed/file"),
 			tree.WriteFile("changed/file", nil, fileMode), tree.WriteFile("changed/foreign", nil, fileMode),
 			tree.Remove("replaced"), tree.MkdirAll("replaced/nested", directoryMode)))
-		_, _, err = exporter.Verify(t.Context(), generation.Catalog)
+		_, _, err = exporter.Verify(t.Context(), generation.Catalog, nil)
 		testcheck.RequireNoError(t, err)
 		testcheck.RequireNoError(t, exporter.ExportGeneration(t.Context(), generation))
 		for path, expected := range contents {
@@ -160,7 +160,7 @@ func TestFileStoredDuringAnExportIsPendingAndNotDamaged(t *testing.T) {
 	defer exporter.Close()
 	requireCounts := func(expectedDamagedCount, expectedMissingCount int) {
 		t.Helper()
-		damagedCount, missingCount, err := exporter.Verify(t.Context(), archive.Catalog.Reader)
+		damagedCount, missingCount, err := exporter.Verify(t.Context(), archive.Catalog.Reader, nil)
 		if err != nil || damagedCount != expectedDamagedCount || missingCount != expectedMissingCount {
 			t.Fatalf("damaged and missing files: expected %d and %d, actual %d and %d, error %v",
 				expectedDamagedCount, expectedMissingCount, damagedCount, missingCount, err)

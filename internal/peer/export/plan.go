@@ -46,6 +46,7 @@ func (e *Exporter) planUpdate(target *tree, generation Generation) (plan updateP
 			switch {
 			case err != nil:
 				return err
+			case !generation.Selection.IncludesSection(record.Section):
 			case !record.Retired:
 				file.isRequired = !generation.AllowsMissingFiles && !deltapath.IsDelta(record.Path)
 				plan.live = target.appendIfChanged(plan.live, file)

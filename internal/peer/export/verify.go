@@ -14,7 +14,9 @@ import (
 // Verify scans the export of generation again, so that the next export replaces its wrong and missing files, and
 // returns their numbers. It does not read hard links into the store, which verifies those itself.
 // A missing file that the last export had counts as wrong.
-func (e *Exporter) Verify(ctx context.Context, generation catalog.Reader) (damagedCount, missingCount int, _ error) {
+func (e *Exporter) Verify(
+	ctx context.Context, generation catalog.Reader, selection Selection,
+) (damagedCount, missingCount int, _ error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.markRemovedContents()
@@ -39,7 +41,8 @@ func (e *Exporter) Verify(ctx context.Context, generation catalog.Reader) (damag
 		if err != nil || ctx.Err() != nil {
 			return 0, 0, cmp.Or(err, context.Cause(ctx))
 		}
-		if !e.isWrong(e.exported.files[entry.Path], entry.Path, entry.SHA256) || !e.blobs.IsComplete(entry.SHA256) {
+		if !selection.IncludesSection(entry.Section) ||
+			!e.isWrong(e.exported.files[entry.Path], entry.Path, entry.SHA256) || !e.blobs.IsComplete(entry.SHA256) {
 			continue
 		}
 		_, err := os.Lstat(e.exported.formatPath(entry.Path))

@@ -127,7 +127,7 @@ func (s *Switcher) VerifyExport(ctx context.Context) (damagedCount, pendingCount
 	}
 	damagedCount = 1 // The state file is damaged, unless it names the current generation.
 	if s.isCurrentGenerationExported() {
-		damagedCount, pendingCount, err = s.config.Exporter.Verify(ctx, s.config.Catalog.Reader)
+		damagedCount, pendingCount, err = s.config.Exporter.Verify(ctx, s.config.Catalog.Reader, s.config.Selection)
 	}
 	// An export becomes complete only under commitMutex, so it was complete during the whole verification.
 	if _, incompleteErr := s.CheckReplica(); incompleteErr == nil {
@@ -262,7 +262,7 @@ func (s *Switcher) exportGeneration(
 		err := s.config.Exporter.ExportGeneration(ctx, export.Generation{
 			Catalog: generation, SwarmID: s.config.Swarm.ID(), State: &state, AllowsMissingFiles: allowsMissingFiles,
 			Objects: content.ListKnownObjects(ctx, s.config.Store, head), IsExported: hasHead(exported, head),
-			RosterState: rosterState,
+			RosterState: rosterState, Selection: s.config.Selection,
 		})
 		if err == nil || errors.Is(err, export.ErrCleanup) {
 			s.saveExportState(s.config.ExportStatePath, &state)

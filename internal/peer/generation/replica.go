@@ -24,7 +24,7 @@ var optionalFileRetries = backoff.Policy{Initial: 5 * time.Second, Max: 10 * tim
 // deltas to retryOptionalFiles. Each failure may take a download's whole timeout.
 const maxAwaitedDeltaFailures = 16
 
-// replicateGeneration stores every file of generation, and those of its patches, package deltas
+// replicateGeneration stores every selected file of generation, and those of its patches, package deltas
 // and index objects that are available.
 func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.Reader) error {
 	return s.fetchGeneration(ctx, generation, s.selectUncheckedRecords(generation), maxAwaitedDeltaFailures)
@@ -76,7 +76,7 @@ func (s *Switcher) listMissingFiles(
 	for record, err := range records {
 		if err != nil {
 			return nil, nil, err
-		} else if record.Retired {
+		} else if record.Retired || !s.config.Selection.IncludesSection(record.Section) {
 			continue
 		}
 		if !s.config.Store.IsComplete(record.SHA256) {

@@ -104,6 +104,10 @@ func (s *Switcher) waitUntilSupersededAndStalled(ctx context.Context, head index
 // switchGeneration stages head, stores the files that must be present when it is
 // shown, and commits it. A crash at any step leaves the previous generation current.
 func (s *Switcher) switchGeneration(ctx context.Context, head index.Head, state *index.SignedState) error {
+	// An architecture that leaves the archive later does not stop the export.
+	if err := s.config.Selection.CheckArchitectures(head); err != nil && s.config.Catalog.Generation() == 0 {
+		return err
+	}
 	incoming, err := s.config.Catalog.CatchUp(s.markIfAwaited(ctx), head, s.usesSection, s.startEarlyFetches(ctx, head))
 	if err != nil {
 		s.config.OnAbort(s.config.Catalog.Reader)

@@ -53,8 +53,9 @@ type Config struct {
 
 	// ExportStatePath is the file that has a copy of the exported signed state.
 	ExportStatePath string
-	// IsReplica makes every file of every section required.
+	// IsReplica loads every section, and makes every file of those in Selection required.
 	IsReplica bool
+	Selection export.Selection
 	// Architectures lists the sections to load before a client asks for them.
 	Architectures []string
 	// MaxRetryDelay limits the backoff after a failed switch.
