@@ -72,5 +72,21 @@ Shaping now flushes the routes, and lets one queued packet hold the frames of on
 The new behavior is no closer to a real link, whose queue is in a router and drops silently. `--access-routers` remains that case.
 The route flush and the grouping were not measured separately.
 
-Letting the grouped packet cross the link whole would save routing too. It was not built, because the receiver would
-send fewer acknowledgements than on a real link.
+## The delay device was the bottleneck of fast storms
+
+In `production-storm`, the utilization of all five classes of uplinks fell together whenever the mirrors' rose, and their sum
+stayed near 1.5 Gbit/s on a shared host. Only a common link does that. Every frame and acknowledgement took a read and a write
+in one of the six threads of the delay device. The idle round trip reached 350 ms instead of 60, and the pacers correctly yielded to that queue.
+The check had passed such runs, because it compared the one pair that it probes with the longest configured round trip.
+It now compares that pair with its own least round trip.
+
+| 12 uplinks of 300 Mbit/s, each to four downlinks of 100; a round trip of 40 ms | Gbit/s of 3.36 | Cores | Idle round trip p50; p90, ms |
+|---|---|---|---|
+| Before | 2.59 | 5.7 | 142; 445 |
+| The router merges the frames again (GRO) | 3.40 | 3.2 | 42; 47 |
+| That, with 16 threads | 3.37 | 3.2 | 41; 45 |
+| **The grouped packet stays whole until the downlink, with 12 threads** | 3.36 | 3.2 | 41; 43 |
+
+GRO was not kept: it copies each frame, and passes through a ring of 256 frames, less than a token bucket at 1 Gbit/s.
+A shaped downlink still delivers single frames, so the receiver acknowledges as before. The sent bytes now come from the queue's
+counter, which charges every frame's headers. **Earlier times and server bytes of runs above about 1 Gbit/s in all are not valid.**

@@ -52,7 +52,8 @@ type Report struct {
 	MeanHostCPU float64 `json:"mean_host_cpu"`
 	PeakHostCPU float64 `json:"peak_host_cpu"`
 	// IdleRoundTrip is measured between two idle, unshaped hosts.
-	IdleRoundTrip Distribution `json:"idle_round_trip_seconds"`
+	IdleRoundTrip    Distribution `json:"idle_round_trip_seconds"`
+	MinIdleRoundTrip Seconds      `json:"min_idle_round_trip_seconds"`
 	// Crashes describes the daemons that ended by themselves.
 	Crashes string `json:"crashes,omitempty"`
 

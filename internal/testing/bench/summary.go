@@ -33,9 +33,10 @@ func (r *run) buildReport(initial, final snapshot, samples []sample) *Report {
 			summarizeUsage("tracker", initial.trackerUsages, final.trackerUsages),
 			summarizeUsage("origin", []testbed.Usage{initial.originUsage}, []testbed.Usage{final.originUsage}),
 		},
-		MeanHostCPU:   computeHostCPU(initial.sample, final.sample),
-		IdleRoundTrip: ComputeDistribution(r.roundTrips),
-		Upgrades:      r.describeUpgrades(),
+		MeanHostCPU:      computeHostCPU(initial.sample, final.sample),
+		IdleRoundTrip:    ComputeDistribution(r.roundTrips),
+		MinIdleRoundTrip: workload.ComputePercentile(r.roundTrips, 0),
+		Upgrades:         r.describeUpgrades(),
 	}
 	report.ServerBytes.Origin -= report.ServerBytes.ReplicaCopies
 	report.ServerBytes.Total = report.ServerBytes.Origin + report.ServerBytes.Trackers + report.ServerBytes.Mirrors

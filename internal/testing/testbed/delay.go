@@ -20,7 +20,7 @@ import (
 
 const (
 	delayDeviceName  = "delay"
-	delayQueueCount  = 6
+	delayQueueCount  = 12
 	delayBatchSize   = 64
 	delayThreadNice  = -15
 	delayQueueLength = 16384

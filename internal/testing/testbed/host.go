@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"runtime"
+	"sync/atomic"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
@@ -40,6 +41,8 @@ type Host struct {
 	nextHop          netip.Addr
 	// link and gatewayLink are the two ends of the veth pair to gateway.
 	link, gatewayLink netlink.Link
+	// unshapedCounters is nil until the uplink is shaped, and then holds the counters of that time.
+	unshapedCounters atomic.Pointer[Counters]
 }
 
 // NewLoopbackHost returns 127.0.0.1 in this process's own namespace.

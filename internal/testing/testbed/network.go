@@ -261,7 +261,7 @@ type Counters struct {
 	SentBytes, ReceivedBytes int64
 }
 
-// ReadCounters returns the interface counters of the host's link, as its gateway sees them.
+// ReadCounters returns the bytes that have crossed the host's link.
 func (h *Host) ReadCounters() (Counters, error) {
 	if h.gateway == nil {
 		return Counters{}, errNoNamespace
@@ -271,5 +271,14 @@ func (h *Host) ReadCounters() (Counters, error) {
 		return Counters{}, fmt.Errorf("read the counters of %s: %w", h.Address, err)
 	}
 	statistics := link.Attrs().Statistics
-	return Counters{SentBytes: int64(statistics.RxBytes), ReceivedBytes: int64(statistics.TxBytes)}, nil
+	counters := Counters{SentBytes: int64(statistics.RxBytes), ReceivedBytes: int64(statistics.TxBytes)}
+	if unshaped := h.unshapedCounters.Load(); unshaped != nil {
+		// The interface counts the headers of a group of frames once.
+		shapedBytes, err := h.countShapedBytes()
+		if err != nil {
+			return Counters{}, fmt.Errorf("read the queue's counters of %s: %w", h.Address, err)
+		}
+		counters.SentBytes = unshaped.SentBytes + shapedBytes
+	}
+	return counters, nil
 }

@@ -3,12 +3,9 @@ package testbed
 import (
 	"errors"
 	"fmt"
-	"os"
 	"time"
-	"unsafe"
 
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/testing/workload"
 )
@@ -26,9 +23,11 @@ func (h *Host) Shape(uplink, downlink workload.Rate, queueDelay time.Duration) e
 	if h.gateway == nil {
 		return errNoNamespace
 	}
-	err := errors.Join(shapeLink(h.netlink, h.link, uplink, queueDelay),
+	unshaped, err := h.ReadCounters()
+	err = errors.Join(err, shapeLink(h.netlink, h.link, uplink, queueDelay),
 		shapeLink(h.gateway.netlink, h.gatewayLink, downlink, queueDelay))
 	if err == nil && uplink != 0 {
+		h.unshapedCounters.CompareAndSwap(nil, &unshaped)
 		err = h.groupFrames(computeBurstSize(uplink) / frameSize)
 	}
 	if err != nil {
@@ -59,34 +58,26 @@ func shapeLink(handle *netlink.Handle, link netlink.Link, rate workload.Rate, qu
 		}))
 }
 
-// groupFrames lets up to frameCount frames of a TCP connection wait in the uplink's queue as one
-// packet, which needs one timer. The queue charges the headers of each, and they cross the link
-// separately (journal/benchmark-testbed.md).
+// groupFrames lets up to frameCount frames of a TCP connection wait in the uplink's queue as one packet, which needs
+// one timer. The queue charges the headers of each. The packet passes the routers and the delay device whole, and
+// a shaped downlink splits it (journal/benchmark-testbed.md).
 func (h *Host) groupFrames(frameCount uint32) error {
 	return errors.Join(
-		h.RunInNamespace(func() error { return disableSegmentationOffload(InterfaceName) }),
 		h.netlink.LinkSetGSOMaxSegs(h.link, int(frameCount)),
 		// An open connection reads the new limit only with a new route.
 		h.SetSysctl("ipv4/route/flush", "1"))
 }
 
-// disableSegmentationOffload is "ethtool --offload interfaceName tso off".
-func disableSegmentationOffload(interfaceName string) error {
-	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+// countShapedBytes returns the bytes that have left the uplink's queue, with the headers of every frame.
+func (h *Host) countShapedBytes() (int64, error) {
+	qdiscs, err := h.netlink.QdiscList(h.link)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	defer unix.Close(socket)
-	type ethtoolValue struct{ command, isEnabled uint32 }
-	request := struct {
-		name    [unix.IFNAMSIZ]byte
-		setting *ethtoolValue
-		_       [24]byte // the rest of struct ifreq
-	}{setting: &ethtoolValue{command: unix.ETHTOOL_STSO, isEnabled: 0}}
-	copy(request.name[:], interfaceName)
-	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(socket), unix.SIOCETHTOOL, uintptr(unsafe.Pointer(&request)))
-	if errno != 0 {
-		return os.NewSyscallError("disable TCP segmentation offload", errno)
+	for _, qdisc := range qdiscs {
+		if queue, isShaped := qdisc.(*netlink.Tbf); isShaped {
+			return int64(queue.Statistics.Basic.Bytes), nil
+		}
 	}
-	return nil
+	return 0, errors.New("the uplink has no tbf queue")
 }

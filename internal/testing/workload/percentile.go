@@ -11,5 +11,5 @@ func ComputePercentile[T cmp.Ordered](values []T, percent int) (percentile T) {
 	if len(values) == 0 {
 		return percentile
 	}
-	return slices.Sorted(slices.Values(values))[(len(values)*percent+99)/100-1]
+	return slices.Sorted(slices.Values(values))[max((len(values)*percent+99)/100-1, 0)]
 }
