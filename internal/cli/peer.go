@@ -83,6 +83,9 @@ func newPeerCommand() *cobra.Command {
 		} else {
 			service.LimitHeapGrowth(service.PeerHeapGrowth)
 		}
+		if err := service.RelaxTimers(); err != nil {
+			logger.Debug("timer slack is unchanged", "error", err)
+		}
 		return peer.Run(ctx, settings, logger)
 	})
 	return command

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -91,6 +92,8 @@ func waitForNotification(notifications *os.File, deadline time.Time) bool {
 // readBootClock reads the monotonic clock that, unlike Go's, advances while the machine is suspended.
 func readBootClock() time.Duration {
 	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // It fails only for an unknown clock.
+	// The call fails only for an unknown clock. It precedes each upload, so it is a raw one, which
+	// does not wake the runtime's monitor thread.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0)
 	return time.Duration(now.Nano())
 }

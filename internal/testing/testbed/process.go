@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -58,6 +59,9 @@ func BuildBinary(ctx context.Context, outputDirectory string, buildFlags ...stri
 	command := NewCommand(ctx, "go",
 		append(append([]string{"build", "-o", binary}, buildFlags...), "pkgswarm/cmd/pkgswarm")...)
 	command.Env = os.Environ()
+	if !slices.Contains(buildFlags, "-race") && !slices.Contains(buildFlags, "-race=true") {
+		command.Env = append(command.Env, "CGO_ENABLED=0") // as in the package
+	}
 	_, err := NewLoopbackHost().RunCommand(command)
 	return binary, err
 }
