@@ -35,10 +35,11 @@ type peer struct {
 	mu       sync.Mutex
 	heldKeys []index.BlobKey
 	// downloads holds the last request for each file that is neither completed nor removed.
-	downloads []download
-	pending   []pendingAnnounce
-	neighbors []discovery.PeerID
-	stateAt   time.Time
+	downloads    []download
+	pending      []pendingAnnounce
+	neighbors    []discovery.PeerID
+	stateVersion index.StateVersion
+	stateAt      time.Time
 	// onNextState is nil, or is called once.
 	onNextState func()
 	// isWaiting repeats the last wait report.
@@ -100,10 +101,10 @@ func (r *run) newPeer(peerIndex int, listenPort uint16) (*peer, error) {
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			return r.dialTracker(ctx, p.address, address)
 		},
-		StateVersion:     func() index.StateVersion { return index.StateVersion{} },
+		StateVersion:     p.readStateVersion,
 		Generation:       p.readGeneration,
 		HeldKeys:         p.listHeldKeys,
-		OnState:          p.handleState,
+		OnState:          func(encoded []byte) { p.handleState(r.states.findVersion(encoded)) },
 		OnReply:          p.handleReply,
 		OnConnect:        p.handleConnect,
 		OnDisconnect:     func() { p.runLocked(func() { p.disconnectCount++ }) },
@@ -118,14 +119,20 @@ func (p *peer) runLocked(action func()) {
 	action()
 }
 
-func (p *peer) handleState([]byte) {
+func (p *peer) handleState(version index.StateVersion) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.stateAt = time.Now()
+	p.stateVersion, p.stateAt = version, time.Now()
 	if p.onNextState != nil {
 		p.onNextState()
 		p.onNextState = nil
 	}
+}
+
+func (p *peer) readStateVersion() index.StateVersion {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.stateVersion
 }
 
 func (p *peer) readGeneration() uint64 {

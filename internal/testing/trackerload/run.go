@@ -96,6 +96,7 @@ type run struct {
 	Config
 	cluster  *testbed.Cluster
 	keys     *keyMapping
+	states   *stateCache
 	peers    []*peer
 	result   Result
 	trackers *trackerSet
@@ -119,12 +120,17 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	swarm, err := index.LoadSwarm(cluster.SwarmPath)
+	if err != nil {
+		return Result{}, err
+	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &run{
 		Config: config, cluster: cluster, keys: newKeyMapping(config.Recording),
+		states: &stateCache{swarm: swarm, versions: map[string]index.StateVersion{}},
 		result: Result{PeerCount: config.PeerCount, WaitingCount: config.WaitingCount},
 	}
 	r.trackers, err = startTrackers(ctx, cluster.Trackers, config)
