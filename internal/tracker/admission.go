@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// A tracker is busy if it has used more than maxUtilization of its cores during the last utilizationInterval,
+	// A tracker is busy if it has used over maxUtilizationPercent of its cores during the last utilizationInterval,
 	// or if more than maxQueueLengthPerCore announces for each core wait for the table.
-	maxUtilization        = 0.7
+	maxUtilizationPercent = 70
 	utilizationInterval   = 50 * time.Millisecond
 	maxQueueLengthPerCore = 32
 	// A busy tracker halves each source count, down to minBusySourceCount. Contacts are most of its work.
@@ -23,6 +23,11 @@ const (
 	// Shed work returns after minRetryDelay at the earliest, at retryRatePerCore per second.
 	minRetryDelay    = time.Second
 	retryRatePerCore = 250
+	// The connect requests for one peer are batched for connectDelayPerPercent of utilization, within these limits.
+	// They are most of a tracker's writes.
+	connectDelayPerPercent = 5 * time.Millisecond
+	minConnectDelay        = 40 * time.Millisecond
+	maxConnectDelay        = 250 * time.Millisecond
 )
 
 // admission keeps a tracker's cores for the announces that clients await. It is safe for concurrent use.
@@ -34,10 +39,11 @@ type admission struct {
 	slots       chan struct{}
 	queueLength atomic.Int64
 	shedCount   atomic.Uint64
+	// utilizationPercent is the last measurement of isBusy.
+	utilizationPercent atomic.Int64
 
 	mutex                    sync.Mutex
 	measuredAt, measuredTime time.Duration
-	utilization              float64
 	// nextRetryAt is the end of the schedule of shed work.
 	nextRetryAt time.Duration
 }
@@ -61,10 +67,16 @@ func (a *admission) isBusy() bool {
 	defer a.mutex.Unlock()
 	if now := a.now(); now-a.measuredAt >= utilizationInterval {
 		cpuTime := a.readCPUTime()
-		a.utilization = float64(cpuTime-a.measuredTime) / float64(now-a.measuredAt) / float64(a.coreCount)
+		a.utilizationPercent.Store(int64(100*(cpuTime-a.measuredTime)/(now-a.measuredAt)) / int64(a.coreCount))
 		a.measuredAt, a.measuredTime = now, cpuTime
 	}
-	return a.utilization > maxUtilization || a.queueLength.Load() > int64(maxQueueLengthPerCore*a.coreCount)
+	return a.utilizationPercent.Load() > maxUtilizationPercent ||
+		a.queueLength.Load() > int64(maxQueueLengthPerCore*a.coreCount)
+}
+
+// computeConnectDelay returns the time for which a connect request may wait for others to the same peer.
+func (a *admission) computeConnectDelay() time.Duration {
+	return min(max(time.Duration(a.utilizationPercent.Load())*connectDelayPerPercent, minConnectDelay), maxConnectDelay)
 }
 
 // reserveRetryDelay returns the time after which one item of shed work returns. It grows with their number.

@@ -45,12 +45,20 @@ func TestTrackerIsBusyWhileItUsesMostOfItsCores(t *testing.T) {
 	var now, cpuTime time.Duration
 	a := newAdmission(coreCount, func() time.Duration { return now }, func() time.Duration { return cpuTime })
 	for _, step := range []struct {
-		usedCoreCount int
-		expected      bool
-	}{{5, false}, {6, true}, {8, true}, {1, false}} {
+		usedCoreCount        int
+		expected             bool
+		expectedConnectDelay time.Duration
+	}{
+		{5, false, maxConnectDelay}, {6, true, maxConnectDelay},
+		{2, false, 125 * time.Millisecond}, {0, false, minConnectDelay},
+	} {
 		now, cpuTime = now+utilizationInterval, cpuTime+time.Duration(step.usedCoreCount)*utilizationInterval
 		if actual := a.isBusy(); actual != step.expected {
 			t.Errorf("%d busy cores: expected %t, actual %t", step.usedCoreCount, step.expected, actual)
+		}
+		if actual := a.computeConnectDelay(); actual != step.expectedConnectDelay {
+			t.Errorf("%d busy cores: expected a delay of %v, actual %v",
+				step.usedCoreCount, step.expectedConnectDelay, actual)
 		}
 	}
 }

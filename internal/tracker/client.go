@@ -6,9 +6,12 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/concurrency/stack"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/trackerwire"
@@ -35,10 +38,13 @@ const (
 	bytesPerToken = 32
 )
 
+var clientMessages = sync.Pool{New: func() any { return &trackerpb.ClientMessage{} }}
+
 // client is the connection of one peer.
 type client struct {
 	id           discovery.PeerID
 	stream       *trackerwire.Stream
+	input        *transport.InputWatch
 	generation   atomic.Uint64
 	address      netip.AddrPort
 	limiter      *rate.Limiter
@@ -51,35 +57,41 @@ type client struct {
 	stateVersion index.StateVersion
 }
 
-// startClient serves conn in s.clientTasks until it fails or ctx is canceled.
+// startClient serves conn as one of s.clientTasks until it fails or ctx is canceled.
 func (s *server) startClient(ctx context.Context, conn *transport.Conn) {
 	c := &client{
 		id: conn.RemoteID(), address: conn.RemoteAddrPort(),
 		stream: trackerwire.NewStream(conn, maxClientQueueSize), limiter: rate.NewLimiter(tokenRate, tokenBurst),
 	}
-	s.startReceiver(ctx, c, true)
+	c.input = s.inputWatcher.Watch(conn, func() { s.receiveMessages(ctx, c, false) })
+	s.clientTasks.Add(1)
+	s.receiveMessages(ctx, c, true)
 }
 
-// startReceiver uses a new goroutine for each message. Handling one doubles
-// the stack, which an idle connection would otherwise keep.
-func (s *server) startReceiver(ctx context.Context, c *client, isFirst bool) {
-	s.clientTasks.Go(func() {
-		var err error
-		if !isFirst {
-			err = c.stream.WaitForMessage()
-		}
-		if err == nil {
-			err = s.receiveMessage(ctx, c, isFirst)
-		}
-		if err != nil {
-			s.unregisterClient(c)
-			s.lateDeltas.removePeer(c.stream)
-			c.stream.Close()
-			s.logger.Debug("peer connection ended", "error", err)
+// receiveMessages returns when c has no more input, or has ended.
+func (s *server) receiveMessages(ctx context.Context, c *client, isFirst bool) {
+	stack.Reserve()
+	err := s.receiveMessage(ctx, c, isFirst)
+	for ; err == nil; err = s.receiveMessage(ctx, c, false) {
+		if c.input.Suspend(c.stream.HasInput) {
 			return
 		}
-		s.startReceiver(ctx, c, false)
-	})
+	}
+	s.unregisterClient(c)
+	s.lateDeltas.removePeer(c.stream)
+	c.stream.Close()
+	s.logger.Debug("peer connection ended", "error", err)
+	s.clientTasks.Done()
+}
+
+// closeSilentClients applies the idle timeout until ctx is canceled.
+func (s *server) closeSilentClients(ctx context.Context) {
+	for notify.WaitForDelay(ctx, trackerwire.TimeoutSlack) {
+		now := time.Now()
+		for c := range s.clients.Values() {
+			c.stream.CloseIfSilent(now)
+		}
+	}
 }
 
 func (s *server) receiveMessage(ctx context.Context, c *client, isFirst bool) error {
@@ -87,10 +99,16 @@ func (s *server) receiveMessage(ctx context.Context, c *client, isFirst bool) er
 		// Afterward closeClients finds c, which saves the memory of a context for each connection.
 		defer context.AfterFunc(ctx, c.stream.Close)()
 	}
-	message := &trackerpb.ClientMessage{}
+	message := clientMessages.Get().(*trackerpb.ClientMessage)
+	defer clientMessages.Put(message)
+	defer message.Reset()
 	if err := c.stream.Receive(message, trackerwire.MaxClientMessageSize); err != nil {
 		return err
 	}
+	return s.applyMessage(ctx, c, message, isFirst)
+}
+
+func (s *server) applyMessage(ctx context.Context, c *client, message *trackerpb.ClientMessage, isFirst bool) error {
 	if err := c.limiter.WaitN(ctx, computeCost(message)+c.stream.TakeReceivedSize()/bytesPerToken); err != nil {
 		return err
 	}
@@ -227,7 +245,8 @@ func (s *server) reduceAnnounce(c *client, announce *discovery.Announce) {
 	if announce.IsBackground {
 		announce.Requests = nil
 		s.admission.shedCount.Add(1)
-		c.stream.Send(trackerwire.EncodeReply(discovery.Reply{RetryAfter: s.admission.reserveRetryDelay()}), 0)
+		reply := discovery.Reply{RetryAfter: s.admission.reserveRetryDelay()}
+		c.stream.Send(new(trackerwire.ReplyEncoder).EncodeReply(reply), 0)
 	}
 	for requestIndex, request := range announce.Requests {
 		announce.Requests[requestIndex].SourceCount = min(request.SourceCount,

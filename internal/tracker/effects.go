@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// connectRequestDelay batches the connect requests for one peer.
-	connectRequestDelay = 40 * time.Millisecond
 	// updateDelay batches the updates for which no peer waits.
 	updateDelay = 10 * time.Millisecond
 	// acknowledgementDelay lets a message without content share a packet with the next one.
@@ -22,6 +20,8 @@ const (
 
 // connectMessages holds the messages of SendConnectRequest, which are most of those that a tracker sends.
 var connectMessages = sync.Pool{New: func() any { return &trackerpb.ServerMessage{} }}
+
+var replyEncoders = sync.Pool{New: func() any { return &trackerwire.ReplyEncoder{} }}
 
 func (s *server) sendToClient(id discovery.PeerID, message *trackerpb.ServerMessage, maxDelay time.Duration) {
 	if c := s.clients.Load(id); c != nil {
@@ -35,7 +35,9 @@ func (s *server) SendReply(to discovery.PeerID, reply discovery.Reply) {
 	if len(reply.Contacts) == 0 && len(reply.Files) == 0 {
 		maxDelay = acknowledgementDelay
 	}
-	s.sendToClient(to, trackerwire.EncodeReply(reply), maxDelay)
+	encoder := replyEncoders.Get().(*trackerwire.ReplyEncoder)
+	defer replyEncoders.Put(encoder)
+	s.sendToClient(to, encoder.EncodeReply(reply), maxDelay)
 }
 
 // SendConnectRequest implements [sourcetable.Effects].
@@ -43,7 +45,7 @@ func (s *server) SendConnectRequest(to discovery.PeerID, from discovery.Contact)
 	message := connectMessages.Get().(*trackerpb.ServerMessage)
 	defer connectMessages.Put(message)
 	message.ConnectRequest = trackerwire.AppendContact(message.ConnectRequest[:0], from)
-	s.sendToClient(to, message, connectRequestDelay)
+	s.sendToClient(to, message, s.admission.computeConnectDelay())
 }
 
 // SendRefill implements [sourcetable.Effects].

@@ -91,6 +91,9 @@ func (l *partitionListener) Accept() (net.Conn, error) {
 	return partitionConn{conn, l}, err
 }
 
+// NetConn lets the tracker watch the socket.
+func (c partitionConn) NetConn() net.Conn { return c.Conn }
+
 func (c partitionConn) Read(buffer []byte) (int, error) {
 	for {
 		if length, err := c.Conn.Read(buffer); err != nil || !c.listener.isPartitioned.Load() {

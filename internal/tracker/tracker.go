@@ -6,6 +6,7 @@ package tracker
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -79,8 +80,10 @@ type server struct {
 	stateMutex sync.Mutex
 	state      atomic.Pointer[index.SignedState]
 	downloads  downloadCounters
-	// clientTasks holds the goroutines of the peers' connections.
+	// clientTasks counts the peers' connections and their goroutines.
 	clientTasks sync.WaitGroup
+	// inputWatcher is set before the first connection.
+	inputWatcher *transport.InputWatcher
 
 	// One of registrationMutexes, which the ID selects, orders what the connections of one peer do to clients and to
 	// the table.
@@ -130,6 +133,7 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener, confi
 	defer maintenance.Wait()
 	maintenance.Go(func() { s.maintainLinks(ctx) })
 	maintenance.Go(func() { s.maintainTable(ctx) })
+	maintenance.Go(func() { s.closeSilentClients(ctx) })
 	maintenance.Go(func() { s.pollOriginState(ctx) })
 	return group.Wait()
 }
@@ -182,7 +186,11 @@ func newServer(config Config) (*server, error) {
 	return s, nil
 }
 
-func (s *server) acceptConnections(ctx context.Context, listener net.Listener, config Config) error {
+func (s *server) acceptConnections(ctx context.Context, listener net.Listener, config Config) (err error) {
+	if s.inputWatcher, err = transport.NewInputWatcher(); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	defer s.inputWatcher.Close()
 	defer s.clientTasks.Wait()
 	context.AfterFunc(ctx, s.closeClients)
 	return transport.Serve(ctx, listener, transport.ServerConfig{

@@ -45,10 +45,7 @@ const (
 // ErrMalformed reports a message that violates the protocol.
 var ErrMalformed = errors.New("malformed tracker message")
 
-const (
-	contactHeaderSize = 9
-	ipv4ContactSize   = contactHeaderSize + 6
-)
+const contactHeaderSize = 9
 
 // packBits returns a value whose bit i is bits[i].
 func packBits(bits ...bool) uint32 {
@@ -172,30 +169,7 @@ func DecodeRequests(encoded *trackerpb.Requests) ([]discovery.FileRequest, error
 	return requests, nil
 }
 
-// EncodeFileReplies returns the replies in key order, or nil if there are none.
-func EncodeFileReplies(replies []discovery.FileReply) *trackerpb.FileReplies {
-	if len(replies) == 0 {
-		return nil
-	}
-	replies, keys := SortByKey(replies, func(reply discovery.FileReply) index.BlobKey { return reply.Key })
-	encoded := &trackerpb.FileReplies{
-		Keys: keys, Options: make([]uint32, len(keys)), DownloaderCounts: make([]uint32, len(keys)),
-	}
-	for replyIndex, reply := range replies {
-		encoded.Options[replyIndex] = uint32(reply.HolderCount)<<2 | packBits(reply.OriginAccess, reply.LeaseBytes > 0)
-		encoded.DownloaderCounts[replyIndex] = uint32(reply.DownloaderCount)
-		if reply.LeaseBytes > 0 {
-			encoded.LeaseBytes = append(encoded.LeaseBytes, uint64(reply.LeaseBytes))
-		}
-		if reply.BlockedCount > 0 {
-			zeros := make([]uint32, replyIndex-len(encoded.BlockedCounts))
-			encoded.BlockedCounts = append(append(encoded.BlockedCounts, zeros...), uint32(reply.BlockedCount))
-		}
-	}
-	return encoded
-}
-
-// DecodeFileReplies is the inverse of [EncodeFileReplies].
+// DecodeFileReplies returns the replies in key order.
 func DecodeFileReplies(encoded *trackerpb.FileReplies) ([]discovery.FileReply, error) {
 	err := CheckListLengths("reply list", len(encoded.GetKeys()), len(encoded.GetOptions()),
 		len(encoded.GetDownloaderCounts()))
@@ -224,23 +198,7 @@ func DecodeFileReplies(encoded *trackerpb.FileReplies) ([]discovery.FileReply, e
 	return replies, nil
 }
 
-// EncodeReply returns the message that carries reply.
-func EncodeReply(reply discovery.Reply) *trackerpb.ServerMessage {
-	message := &trackerpb.ServerMessage{
-		Files: EncodeFileReplies(reply.Files), Contacts: make([][]byte, len(reply.Contacts)),
-	}
-	message.SpareGrant = encodeSpareGrant(reply.Spare)
-	message.RetryAfterMilliseconds = uint32(reply.RetryAfter.Milliseconds())
-	buffer := make([]byte, 0, len(reply.Contacts)*ipv4ContactSize)
-	for contactIndex, contact := range reply.Contacts {
-		start := len(buffer)
-		buffer = AppendContact(buffer, contact)
-		message.Contacts[contactIndex] = buffer[start:]
-	}
-	return message
-}
-
-// DecodeReply is the inverse of [EncodeReply].
+// DecodeReply is the inverse of [ReplyEncoder.EncodeReply].
 func DecodeReply(message *trackerpb.ServerMessage) (discovery.Reply, error) {
 	if len(message.Contacts) > MaxPeerCount {
 		return discovery.Reply{}, fmt.Errorf("%w: %d contacts exceed the limit %d",
@@ -308,8 +266,8 @@ func DecodeAnnounce(message *trackerpb.ClientMessage) (discovery.Announce, error
 	requests, err := DecodeRequests(message.Requests)
 	announce := discovery.Announce{
 		Requests:     requests,
-		Completed:    slices.Collect(discovery.DecodeKeys(message.CompletedKeys)),
-		Removed:      slices.Collect(discovery.DecodeKeys(message.RemovedKeys)),
+		Completed:    decodeKeyList(message.CompletedKeys),
+		Removed:      decodeKeyList(message.RemovedKeys),
 		UploadRate:   max(int64(message.UploadRate), 0),
 		Punches:      discovery.PunchOutcome(min(message.PunchOutcome, uint32(discovery.PunchesFail))),
 		Wait:         decodeWaitReport(message.WaitReport),
@@ -320,4 +278,8 @@ func DecodeAnnounce(message *trackerpb.ClientMessage) (discovery.Announce, error
 		announce.Neighbors = append(announce.Neighbors, discovery.PeerID(neighbor))
 	}
 	return announce, err
+}
+
+func decodeKeyList(differences []uint64) []index.BlobKey {
+	return slices.AppendSeq(slices.Grow([]index.BlobKey(nil), len(differences)), discovery.DecodeKeys(differences))
 }

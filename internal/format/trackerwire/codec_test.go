@@ -94,24 +94,35 @@ var sampleReply = discovery.Reply{
 }
 
 func TestReplySurvivesEncoding(t *testing.T) {
-	if actual, err := DecodeReply(EncodeReply(sampleReply)); err != nil || !reflect.DeepEqual(sampleReply, actual) {
+	actual, err := DecodeReply(new(ReplyEncoder).EncodeReply(sampleReply))
+	if err != nil || !reflect.DeepEqual(sampleReply, actual) {
 		t.Errorf("expected %v, actual %v, error %v", sampleReply, actual, err)
 	}
 }
 
 func FuzzDecodeReply(f *testing.F) {
-	f.Add(marshalMessage(f, EncodeReply(sampleReply)))
+	f.Add(marshalMessage(f, new(ReplyEncoder).EncodeReply(sampleReply)))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var message trackerpb.ServerMessage
 		if proto.Unmarshal(encoded, &message) != nil {
 			return
 		}
 		if reply, err := DecodeReply(&message); err == nil {
-			again, err := DecodeReply(EncodeReply(reply))
+			again, err := DecodeReply(new(ReplyEncoder).EncodeReply(reply))
 			if err != nil || !reflect.DeepEqual(reply.Contacts, again.Contacts) ||
 				len(reply.Files) != len(again.Files) {
 				t.Errorf("expected %v, actual %v, error %v", reply, again, err)
 			}
 		}
 	})
+}
+
+func TestReplyEncoderKeepsNothingOfItsPreviousReply(t *testing.T) {
+	var encoder ReplyEncoder
+	for _, expected := range []discovery.Reply{sampleReply, {Files: []discovery.FileReply{{Key: 1}}}, {}, sampleReply} {
+		actual, err := DecodeReply(encoder.EncodeReply(expected))
+		if err != nil || !reflect.DeepEqual(expected, actual) {
+			t.Errorf("expected %+v, actual %+v, error %v", expected, actual, err)
+		}
+	}
 }

@@ -2,13 +2,17 @@ package trackerwire
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"pkgswarm/internal/concurrency/stack"
 	"pkgswarm/internal/format/wire"
 )
 
@@ -18,26 +22,32 @@ const (
 	// KeepaliveInterval is the time between pings on an idle connection.
 	KeepaliveInterval = time.Minute
 	// idleTimeout is the silence after which any connection is closed.
-	idleTimeout = 2*KeepaliveInterval + 10*time.Second
-	// idleTimeoutSlack is the time by which that may happen earlier.
-	idleTimeoutSlack = 5 * time.Second
-	writeTimeout     = 30 * time.Second
+	idleTimeout  = 2*KeepaliveInterval + 10*time.Second
+	writeTimeout = 30 * time.Second
+	// TimeoutSlack is the time by which idleTimeout and writeTimeout may end earlier.
+	TimeoutSlack = 5 * time.Second
+	// maxPooledQueueSize keeps the snapshot of a link out of queuePool.
+	maxPooledQueueSize = 16 << 10
 	// readBufferSize is small because TLS buffers a whole record already.
 	readBufferSize = 64
 )
 
+var queuePool = sync.Pool{New: func() any { return new([]byte) }}
+
 // Stream sends and receives messages on a connection. Sending never blocks, and
-// an idle stream has no goroutine or buffer for it. All methods except WaitForMessage,
+// an idle stream has no goroutine or buffer for it. All methods except HasInput,
 // Receive and TakeReceivedSize are safe for concurrent use.
 type Stream struct {
 	conn           net.Conn
 	reader         *bufio.Reader
 	queueSizeLimit int
-	// receivedSize belongs to the caller of Receive.
-	receivedSize int
+	// receivedSize belongs to the caller of Receive, and writeDeadline to that of flushQueue.
+	receivedSize  int
+	writeDeadline time.Time
 
-	mu         sync.Mutex
-	queue      []byte
+	mu sync.Mutex
+	// queue is nil while no message waits.
+	queue      *[]byte
 	flushTimer *time.Timer
 	// flushAt is the time at which flushTimer fires, or zero if it is not set.
 	flushAt          time.Time
@@ -65,13 +75,16 @@ func (s *Stream) Send(message proto.Message, maxDelay time.Duration) {
 		return
 	}
 	var err error
-	s.queue, err = wire.AppendMessage(s.queue, message)
+	if s.queue == nil {
+		s.queue = queuePool.Get().(*[]byte)
+	}
+	*s.queue, err = wire.AppendMessage(*s.queue, message)
 	if err != nil {
 		s.closeLocked(fmt.Errorf("encode message: %w", err))
 		return
 	}
-	if len(s.queue) > s.queueSizeLimit {
-		s.closeLocked(fmt.Errorf("send queue of %d bytes exceeds the limit %d", len(s.queue), s.queueSizeLimit))
+	if len(*s.queue) > s.queueSizeLimit {
+		s.closeLocked(fmt.Errorf("send queue of %d bytes exceeds the limit %d", len(*s.queue), s.queueSizeLimit))
 		return
 	}
 	if s.isFlushing {
@@ -102,7 +115,7 @@ func (s *Stream) handleFlushTimer() {
 	s.mu.Lock()
 	// A timer that Send has just replaced may get here too. It writes the messages of its successor early.
 	s.flushAt = time.Time{}
-	isDue := !s.isFlushing && len(s.queue) > 0
+	isDue := !s.isFlushing && s.queue != nil
 	s.isFlushing = s.isFlushing || isDue
 	s.mu.Unlock()
 	if isDue {
@@ -112,15 +125,16 @@ func (s *Stream) handleFlushTimer() {
 
 // flushQueue is called by whoever has set isFlushing.
 func (s *Stream) flushQueue() {
+	stack.Reserve()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.queue) > 0 {
+	for s.queue != nil {
 		batch := s.queue
 		s.queue = nil
 		s.mu.Unlock()
-		err := s.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if err == nil {
-			_, err = s.conn.Write(batch)
+		err := s.writeBatch(*batch)
+		if *batch = (*batch)[:0]; cap(*batch) <= maxPooledQueueSize {
+			queuePool.Put(batch)
 		}
 		s.mu.Lock()
 		if err != nil {
@@ -128,6 +142,17 @@ func (s *Stream) flushQueue() {
 		}
 	}
 	s.isFlushing = false
+}
+
+func (s *Stream) writeBatch(batch []byte) error {
+	if deadline := time.Now().Add(writeTimeout); deadline.Sub(s.writeDeadline) >= TimeoutSlack {
+		s.writeDeadline = deadline
+		if err := s.conn.SetWriteDeadline(deadline); err != nil {
+			return err
+		}
+	}
+	_, err := s.conn.Write(batch)
+	return err
 }
 
 // ExpectResponse makes Receive fail unless data arrives within [ResponseTimeout].
@@ -150,7 +175,7 @@ func (s *Stream) resetReadDeadlineLocked() {
 	}
 	deadline := time.Now().Add(timeout)
 	// Changing the timer for every read took 3% of a loaded tracker's time.
-	if !s.awaitingResponse && deadline.Sub(s.readDeadline) < idleTimeoutSlack {
+	if !s.awaitingResponse && deadline.Sub(s.readDeadline) < TimeoutSlack {
 		return
 	}
 	s.readDeadline = deadline
@@ -159,11 +184,24 @@ func (s *Stream) resetReadDeadlineLocked() {
 	}
 }
 
-// WaitForMessage returns when Receive would not have to wait for a message to begin, and fails as that does.
-// It needs less stack, which every idle connection keeps.
-func (s *Stream) WaitForMessage() error {
+// HasInput reads the connection once, and returns false if that fails with [syscall.EAGAIN].
+// The next Receive gets the data or any other error.
+func (s *Stream) HasInput() bool {
 	_, err := s.reader.Peek(1)
-	return s.closeOnError(err)
+	if errors.Is(err, syscall.EAGAIN) {
+		return false
+	}
+	_ = s.closeOnError(err)
+	return true
+}
+
+// CloseIfSilent applies the timeouts to a stream that no goroutine is reading.
+func (s *Stream) CloseIfSilent(now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.readDeadline.IsZero() && now.After(s.readDeadline) {
+		s.closeLocked(os.ErrDeadlineExceeded)
+	}
 }
 
 // Receive reads the next message, which may have up to sizeLimit bytes. On

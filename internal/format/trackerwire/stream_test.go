@@ -63,3 +63,16 @@ func TestStreamFailsWhenRemoteEndDoesNotRead(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamWithoutAReaderIsClosedOnlyAfterTheIdleTimeout(t *testing.T) {
+	runWithStream(t, func(t *testing.T, stream *Stream, remote net.Conn) {
+		NewStream(remote, 1000).Send(&trackerpb.ServerMessage{}, 0)
+		testcheck.RequireNoError(t, stream.Receive(&trackerpb.ServerMessage{}, 100))
+		for _, silence := range []time.Duration{idleTimeout, idleTimeout + 1} {
+			stream.CloseIfSilent(time.Now().Add(silence))
+			if isClosed := remote.SetDeadline(time.Time{}) != nil; isClosed != (silence > idleTimeout) {
+				t.Errorf("closed after %v of silence: expected %t, actual %t", silence, !isClosed, isClosed)
+			}
+		}
+	})
+}

@@ -20,6 +20,8 @@ type recordSocket struct {
 	lowWatermark int
 	// isDrained is set if the last read emptied the receive buffer.
 	isDrained bool
+	// isSuspending is set during the test of [InputWatch.Suspend].
+	isSuspending bool
 }
 
 func newRecordSocket(socket net.Conn) *recordSocket {
@@ -29,6 +31,9 @@ func newRecordSocket(socket net.Conn) *recordSocket {
 func (s *recordSocket) Read(buffer []byte) (int, error) {
 	if err := s.setLowWatermark(max(s.missingBytes, 1)); err != nil {
 		return 0, err
+	}
+	if s.isSuspending {
+		return 0, unix.EAGAIN
 	}
 	readCount, err := s.Conn.Read(buffer)
 	for data := buffer[:readCount]; len(data) > 0; {

@@ -153,6 +153,8 @@ type stream struct {
 	err      error
 	deadline time.Time
 	timer    *time.Timer
+	// notify is nil, or is called at the next input.
+	notify func()
 }
 
 // addInput appends data, or ends the input if data is empty.
@@ -168,6 +170,22 @@ func (s *stream) addInput(data []byte) {
 		s.input = append(s.input, data...)
 	}
 	s.changed.Broadcast()
+	s.reportInput()
+}
+
+// NotifyOnInput implements transport.InputNotifier.
+func (s *stream) NotifyOnInput(notify func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.notify = notify
+	s.reportInput()
+}
+
+func (s *stream) reportInput() {
+	if s.notify != nil && (len(s.input) > 0 || s.err != nil) {
+		s.notify()
+		s.notify = nil
+	}
 }
 
 func (s *stream) Read(buffer []byte) (int, error) {

@@ -34,7 +34,7 @@ func (t *Table) applyAnnounce(batch *outputBatch, announce *discovery.Announce) 
 	if len(announce.Requests) > 0 {
 		t.counters.announces.Add(1)
 		t.counters.requests.Add(uint64(len(announce.Requests)))
-		batch.requests, batch.files = announce.Requests, make([]discovery.FileReply, 0, len(announce.Requests))
+		batch.requests = announce.Requests
 		for _, request := range announce.Requests {
 			t.handleRequest(batch, request)
 		}

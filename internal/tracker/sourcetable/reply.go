@@ -2,6 +2,7 @@ package sourcetable
 
 import (
 	"slices"
+	"sync"
 
 	"pkgswarm/internal/format/discovery"
 )
@@ -24,7 +25,17 @@ type outputBatch struct {
 	// grants concern other peers.
 	grants []grant
 	// sources lists the contacts of the reply.
-	sources []*peer
+	sources  []*peer
+	contacts []discovery.Contact
+}
+
+// outputBatches holds empty batches whose lists for the reply have capacity.
+var outputBatches = sync.Pool{New: func() any { return &outputBatch{} }}
+
+func releaseBatch(batch *outputBatch) {
+	clear(batch.sources)
+	*batch = outputBatch{files: batch.files[:0], sources: batch.sources[:0], contacts: batch.contacts[:0]}
+	outputBatches.Put(batch)
 }
 
 func (t *Table) sendBatch(batch *outputBatch) {
@@ -49,7 +60,7 @@ func (t *Table) sendUpdates(batch *outputBatch) {
 // selectContacts fills batch.sources. LAN sources come first.
 func (t *Table) selectContacts(batch *outputBatch) {
 	if len(batch.requests) > 0 {
-		batch.sources = t.findLANSources(batch.peer, batch.requests)
+		batch.sources = append(batch.sources, t.findLANSources(batch.peer, batch.requests)...)
 	}
 	if batch.peer.local.sharing == discovery.SharingLAN {
 		return
@@ -62,7 +73,8 @@ func (t *Table) selectContacts(batch *outputBatch) {
 
 func (t *Table) sendReply(batch *outputBatch) {
 	p, local := batch.peer, batch.peer.local
-	contacts := make([]discovery.Contact, 0, len(batch.sources))
+	batch.contacts = slices.Grow(batch.contacts, len(batch.sources))
+	contacts := batch.contacts
 	for _, source := range batch.sources {
 		// A cover omits the known peers, but the LAN sources may include them.
 		if source.describe().lan != nil && slices.Contains(local.knownPeers, source.id) {
