@@ -32,6 +32,7 @@ The last column names what a later entry replaces.
 | [fast-links](fast-links.md) | Which hash passes remain, and their overlap with the transfer | |
 | [large-file-start](large-file-start.md) | The pacer at the start of one large transfer | |
 | [lan-locality](lan-locality.md) | One copy for each LAN | |
+| [sites](sites.md) | One copy for an office with several subnets | |
 | [trade-offs-on-real-processes](trade-offs-on-real-processes.md) | The simulator's choices, repeated with real daemons | Priority, relay and supplement constants: [scheduler-ablation](scheduler-ablation.md) |
 | [production-size-storm](production-size-storm.md) | Defects that appeared with 50,000 peers | Relay and supplement rules: [scheduler-redesign](scheduler-redesign.md) |
 | [relays](relays.md) | Relaying files that a peer does not need | Thresholds: [scheduler-redesign](scheduler-redesign.md) |

@@ -57,6 +57,8 @@ func (s *scenarioCommand) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&options.LogDirectory, "log-directory", "", "`DIR` in which to keep the daemons' logs")
 	flags.StringArrayVar(&options.PeerFlags, "peer-flag", nil,
 		"extra `ARGUMENT` of each peer, as in --peer-flag=--log-level=debug")
+	flags.StringArrayVar(&options.SiteFlags, "site-flag", nil,
+		"extra `ARGUMENT` of each peer on the scenario's LAN, which then has three subnets")
 	flags.StringArrayVar(&options.TrackerFlags, "tracker-flag", nil, "extra `ARGUMENT` of each tracker")
 	flags.StringArrayVar(&options.OriginFlags, "origin-flag", nil, "extra `ARGUMENT` of the origin")
 	flags.StringArrayVar(&options.Environment, "environment", nil, "`NAME=VALUE` for the environment of every daemon")

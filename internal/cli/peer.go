@@ -29,6 +29,10 @@ func newPeerCommand() *cobra.Command {
 	flags.Var(&settings.TrustedProxies, "trusted-proxy",
 		"`NETWORK` of a replica's reverse proxy, whose X-Forwarded-For header names the client; repeatable")
 	flags.StringVar(&settings.Region, "region", "", "prefer the trackers of the region with this `NAME`")
+	flags.StringVar(&settings.Site, "site", "",
+		"count the peers that have this `NAME` and the same public address as on the LAN")
+	flags.Var(&settings.SiteNetworks, "site-network", "`NETWORK` whose peers count as on the LAN; repeatable")
+	flags.StringVar(&settings.SiteCache, "site-cache", "", "`HOST:PORT` of a peer at the site to ask before all others")
 	flags.StringSliceVar(&settings.Architectures, "architecture", settings.Architectures,
 		"`NAME` of an architecture, or \"source\", to index before apt asks for it; repeatable")
 	flags.Var(config.NewEnum(&settings.Sharing, peer.SharingInternet, peer.SharingLAN, peer.SharingOff), "sharing",

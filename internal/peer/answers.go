@@ -14,7 +14,7 @@ func (p *peer) createResolver() *resolver.Resolver {
 		Catalog: p.catalog, States: p.states, Heads: p.heads, Switcher: p.switcher, OpenObject: p.fetcher.OpenObject,
 		IsOnHold: p.isOnHold, IsInRollout: p.isInRollout, IsTrackerDisconnected: p.network.IsTrackerDisconnected,
 		IsStored: p.store.IsComplete, CheckEpoch: p.checkEpoch, SynchronizeTracker: p.tracker.Synchronize,
-		QueryLAN: p.network.RequestLANQuery, HasCaughtUp: &p.hasCaughtUp,
+		QueryLAN: p.queryLAN, HasCaughtUp: &p.hasCaughtUp,
 	}
 }
 

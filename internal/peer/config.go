@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -57,6 +58,9 @@ type Config struct {
 	TrustedProxies config.Networks
 	// Region selects the trackers to prefer.
 	Region string
+	// Site, SiteNetworks and the HOST:PORT in SiteCache add the machines of a site to the LAN. Each may be empty.
+	Site, SiteCache string
+	SiteNetworks    config.Networks
 	// Architectures lists the index sections to load before a client asks for them.
 	Architectures []string
 
@@ -137,7 +141,7 @@ func (c *Config) validate() error {
 	case c.RetainedGenerations == 0:
 		return config.ValueError{Key: "retained-generations", Value: 0, Reason: "must be at least 1"}
 	}
-	return c.validateReplica()
+	return cmp.Or(c.validateSite(), c.validateReplica())
 }
 
 // selectMinFreeSpace returns the bytes that the store leaves free on the state directory's file system.

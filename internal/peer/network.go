@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
-	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/network/hostnetwork"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/peer/connectivity"
@@ -37,12 +36,12 @@ func (p *peer) createNetworkMonitor() *connectivity.Monitor {
 		OnInterruption:    p.replaceConnections,
 		OnOutage: func() {
 			p.exchange.CloseSessions(func(session *transport.Conn) bool {
-				return session.MeasureSilence() >= maxSessionSilence &&
+				return session.MeasureSilence() >= maxSessionSilence && !session.IsOnLAN() &&
 					!transport.IsOnLocalNetwork(session.RemoteAddrPort().Addr())
 			})
 		},
 		OnMappedPort: p.tracker.SetMappedPort, RequestReachabilityTest: p.tracker.Reconnect,
-		OnLANContact: func(contact discovery.Contact) { p.exchange.AddContacts([]discovery.Contact{contact}) },
+		OnLANContact: p.addLANContact,
 	})
 }
 

@@ -125,7 +125,7 @@ func (p *peer) newTemporaryPool(serverURLs []string) *mirror.Pool {
 
 // connectNeighbors queries the LAN, and dials contacts if there is no session. It reports whether it dialed any.
 func (p *peer) connectNeighbors(contacts []discovery.Contact) bool {
-	p.network.RequestLANQuery()
+	p.queryLAN()
 	if len(contacts) == 0 || p.exchange.Stats().NeighborCount > 0 || !p.isInRollout() {
 		return false
 	}

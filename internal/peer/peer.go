@@ -83,6 +83,7 @@ type peer struct {
 	tracker    *trackerclient.Client
 	exchange   *exchange.Exchange
 	network    *connectivity.Monitor
+	siteCache  *connectivity.SiteCache
 	fetcher    *content.Fetcher
 	rebuilder  *rebuild.Rebuilder
 	lateDeltas *latedelta.Resolver
@@ -222,12 +223,14 @@ func (p *peer) createNetworkComponents() error {
 	p.endpoint, err = transport.Listen(transport.EndpointConfig{
 		Identity: identity, Address: p.selectEndpointAddress(), LANOnly: p.config.Sharing == SharingLAN,
 		Logger:             p.logger,
+		Site:               p.config.describeSite(),
 		OnSession:          p.addSession,
 		SendConnectRequest: func(target discovery.Contact) { p.tracker.SendConnectRequest(target) },
 	})
 	if err != nil {
 		return err
 	}
+	p.siteCache = p.createSiteCache()
 	var suites mirror.SuiteCache
 	p.servers = mirror.NewPool(mirror.Options{
 		Logger: p.logger, OnMirrorReachability: p.heads.SetMirrorsReachable,
@@ -237,6 +240,9 @@ func (p *peer) createNetworkComponents() error {
 	p.exchange = exchange.New(exchange.Config{
 		ID: identity.ID(), Store: p.store, Logger: p.logger, Servers: p.servers,
 		IsMirror:             p.exporter != nil || p.replicaKey != index.PublicKey{},
+		HasSite:              p.config.hasSite(),
+		HasSiteCache:         p.config.SiteCache != "",
+		OnFetch:              p.siteCache.RequestSession,
 		ForbidsOriginSession: p.config.Sharing == SharingLAN,
 		Announce:             func(announce discovery.Announce) { p.tracker.Announce(announce) },
 		Connect:              p.endpoint.Connect,
@@ -259,6 +265,7 @@ func (p *peer) createNetworkComponents() error {
 	p.tracker = trackerclient.New(trackerclient.Config{
 		Identity: identity, ListenPort: p.endpoint.Port(), DialContext: p.endpoint.DialContext,
 		Region: p.config.Region, Sharing: announcedSharing[p.selectSharing()], Logger: p.logger,
+		Site:             p.config.describeSite(),
 		OnAuthenticated:  p.endpoint.SetTrackerAddress,
 		StateVersion:     p.states.StateVersion,
 		States:           p.states,
@@ -316,7 +323,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 		p.heads.Run, p.switcher.Run, p.retention.Run, p.regenerator.Run, p.runContactSaving, p.local.Run,
 		p.runScrubs, p.storedKeys.Run, p.removeUnusedStagingTree,
 		p.rebuilder.Run, p.runPrefetch, p.runOverrideExport, p.runSwarmServerPolls, p.runNeighborRedials,
-		p.runHeldReleaseReads, p.usage.Run,
+		p.runHeldReleaseReads, p.siteCache.Run, p.usage.Run,
 	} {
 		loops.Go(func() { runLoop(ctx) })
 	}

@@ -49,6 +49,12 @@ type Status struct {
 	Sharing            Sharing  `json:"sharing"`
 	Prefetch           Prefetch `json:"prefetch"`
 
+	// LANNeighborCount is the part of NeighborCount on the LAN or at the site.
+	LANNeighborCount int `json:"lan_neighbor_count"`
+	// SiteCache is omitted without that setting. SiteCacheError is the reason why its last dial failed.
+	SiteCache      string `json:"site_cache,omitempty"`
+	SiteCacheError string `json:"site_cache_error,omitempty"`
+
 	// ReplicaStatus is nil without a key.
 	*ReplicaStatus
 
@@ -151,6 +157,8 @@ func (p *peer) handleStatus(ctx context.Context, _ control.Empty, _ control.Prog
 	status.addTransfers(stats)
 	status.Statistics = p.rebuilder.Statistics()
 	status.Lifetime = p.usage.Totals()
+	status.LANNeighborCount = stats.LANNeighborCount
+	status.SiteCache, status.SiteCacheError = p.config.SiteCache, p.siteCache.LastError()
 	status.MappedPort = p.network.MappedPort()
 	status.UploadPauseReason = p.restrictions.selectUploadPause()
 	status.MonthlyUploadBytes = p.restrictions.quota.Usage().Bytes

@@ -64,7 +64,7 @@ func RunChecks(ctx context.Context, stateDirectory, swarmPath string, system apt
 	if err != nil {
 		return append(findings, diagnoseStatusError(err, swarmPath))
 	}
-	findings = append(findings, checkReplicaRole(status)...)
+	findings = append(append(findings, checkReplicaRole(status)...), checkSiteCache(status)...)
 	return append(findings, checkGeneration(status), checkTrackers(status), checkReachability(status),
 		checkClock(status, time.Now()), checkDownloads(status), checkStore(status), checkDisk(stateDirectory, role))
 }
@@ -113,6 +113,17 @@ func checkTrackers(status peer.Status) Finding {
 		"trackers", Warning, "no tracker answers, so more downloads use mirrors",
 		"allow outbound TCP connections to the trackers in swarm.toml",
 	}
+}
+
+func checkSiteCache(status peer.Status) []Finding {
+	switch {
+	case status.SiteCache == "":
+		return nil
+	case status.SiteCacheError != "":
+		fix := `check the "site-cache" setting, and that a peer with this site's settings runs at ` + status.SiteCache
+		return []Finding{{"site cache", Warning, status.SiteCacheError, fix}}
+	}
+	return []Finding{{"site cache", OK, "no failure at " + status.SiteCache, ""}}
 }
 
 func checkReachability(status peer.Status) Finding {

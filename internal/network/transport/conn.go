@@ -37,6 +37,8 @@ type Conn struct {
 	polled *polledSocket
 	// isPunched marks a simultaneous open, whose first round-trip sample can be near zero on any path.
 	isPunched bool
+	// isSiteMember marks a session with a member of the endpoint's site.
+	isSiteMember bool
 	// clientAddress is valid for an accepted upgrade. It differs from the socket's behind a reverse proxy.
 	clientAddress netip.Addr
 	// closeHooks are idempotent, and are set before the connection is handed out.

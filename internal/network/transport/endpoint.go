@@ -39,8 +39,9 @@ type EndpointConfig struct {
 	// SendConnectRequest asks the tracker to pass this peer's contact to
 	// target's [Endpoint.HandleConnectRequest]. It must not block.
 	SendConnectRequest func(target discovery.Contact)
-	// LANOnly restricts sessions in both directions to the subnets of the host's interfaces.
+	// LANOnly restricts sessions in both directions to the subnets of the host's interfaces, and to Site.
 	LANOnly bool
+	Site    discovery.Site
 	Logger  *slog.Logger
 }
 
@@ -49,6 +50,7 @@ type Endpoint struct {
 	config         EndpointConfig
 	listener       net.Listener
 	address        netip.AddrPort
+	site           *siteMembers
 	requestLimiter *rate.Limiter
 	lifetime       context.Context
 	cancelLifetime context.CancelFunc
@@ -80,6 +82,7 @@ func Listen(config EndpointConfig) (*Endpoint, error) {
 		config:         config,
 		listener:       listener,
 		address:        convertAddress(listener.Addr()),
+		site:           newSiteMembers(config.Site),
 		requestLimiter: rate.NewLimiter(connectRequestsPerSecond, connectRequestBurst),
 		lifetime:       lifetime,
 		cancelLifetime: cancelLifetime,
@@ -107,10 +110,20 @@ func (e *Endpoint) Run(ctx context.Context) error {
 		MaxConnections:          maxInboundSessions,
 		MaxConnectionsPerSource: maxInboundSessionsPerSource,
 		MaxHandshakes:           maxInboundHandshakes,
-		IsAllowed:               func(source netip.Addr) bool { return !e.config.LANOnly || IsOnLocalNetwork(source) },
+		IsAllowed:               e.allowsHandshake,
 		Logger:                  e.config.Logger,
 		acceptsHolePunch:        true,
 	})
+}
+
+// allowsHandshake is wider than the check in deliverSession, because a member by name is recognized by its ID.
+func (e *Endpoint) allowsHandshake(source netip.Addr) bool {
+	return !e.config.LANOnly || e.isLocal(0, source) || e.site.mayBeIntroduced(source)
+}
+
+// isLocal reports whether the peer id at address is in one of the host's subnets, or a member of its site.
+func (e *Endpoint) isLocal(id discovery.PeerID, address netip.Addr) bool {
+	return IsOnLocalNetwork(address) || e.site.isMember(id, address)
 }
 
 // Close stops listening and ends pending attempts. Delivered sessions stay open.
@@ -124,6 +137,9 @@ func (e *Endpoint) Close() {
 
 // SetSelf records this peer's contact as the tracker observed it.
 func (e *Endpoint) SetSelf(self discovery.Contact) {
+	if cacheID := e.site.setObservedAddress(self.Address.Addr()); cacheID != 0 {
+		e.config.SendConnectRequest(discovery.Contact{ID: cacheID})
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.reachable = self.Reachable
@@ -135,10 +151,13 @@ func (e *Endpoint) Connect(contact discovery.Contact) {
 	e.mutex.Lock()
 	reachable := e.reachable
 	e.mutex.Unlock()
+	address := contact.Address.Addr()
+	// The connect request tells the target that this peer has its site name and its public address.
+	needsIntroduction := e.site.recordContact(contact) || (e.site.isCache(address) && e.site.mayBeIntroduced(address))
 	if contact.Reachable || contact.Local || !reachable {
 		e.startAttempt(contact, true)
 	}
-	if !contact.Reachable && (!e.config.LANOnly || IsOnLocalNetwork(contact.Address.Addr())) {
+	if needsIntroduction || (!contact.Reachable && (!e.config.LANOnly || e.isLocal(contact.ID, address))) {
 		e.config.SendConnectRequest(contact)
 	}
 }
@@ -149,6 +168,7 @@ func (e *Endpoint) Reconnect(contact discovery.Contact) { e.startAttempt(contact
 // HandleConnectRequest answers a request that the tracker relayed, with a
 // connect-back or with this end's half of a hole punch. It returns at once.
 func (e *Endpoint) HandleConnectRequest(from discovery.Contact) {
+	e.site.recordContact(from)
 	e.mutex.Lock()
 	isAnswered := time.Since(e.openTimes[from.ID]) < crossingRequestWindow
 	e.mutex.Unlock()
@@ -157,19 +177,25 @@ func (e *Endpoint) HandleConnectRequest(from discovery.Contact) {
 	}
 }
 
+func (e *Endpoint) buildPolicy(isLocal func(netip.Addr) bool) addressPolicy {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return addressPolicy{
+		listenScope:      ClassifyAddress(e.address.Addr()),
+		trackerScope:     e.trackerScope,
+		isOnLocalNetwork: isLocal,
+		lanOnly:          e.config.LANOnly,
+	}
+}
+
 func (e *Endpoint) startAttempt(contact discovery.Contact, verifiesID bool) {
 	key := attemptKey{id: contact.ID, isHolePunch: !contact.Reachable}
+	policy := e.buildPolicy(func(address netip.Addr) bool { return e.isLocal(contact.ID, address) })
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.lifetime.Err() != nil || e.attempts[key] != nil || len(e.attempts) >= maxPendingAttempts ||
 		contact.ID == e.config.Identity.ID() {
 		return
-	}
-	policy := addressPolicy{
-		listenScope:      ClassifyAddress(e.address.Addr()),
-		trackerScope:     e.trackerScope,
-		isOnLocalNetwork: IsOnLocalNetwork,
-		lanOnly:          e.config.LANOnly,
 	}
 	if e.usesNAT64 {
 		contact.Address = translateToNAT64(contact.Address)
@@ -254,5 +280,10 @@ func (e *Endpoint) deliverSession(conn *Conn) {
 			delete(e.openTimes, conn.remoteID)
 		}
 	})
+	conn.isSiteMember = e.site.classifySession(e.lifetime, conn)
+	if e.config.LANOnly && !conn.isSiteMember && !IsOnLocalNetwork(conn.RemoteAddrPort().Addr()) {
+		conn.Close()
+		return
+	}
 	e.config.OnSession(conn)
 }

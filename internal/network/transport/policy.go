@@ -13,8 +13,8 @@ import (
 // ErrForbiddenAddress reports an address that the address policy excludes.
 var ErrForbiddenAddress = errors.New("address is forbidden")
 
-// minimumPeerPort excludes the ports of system services from dialing.
-const minimumPeerPort = 1024
+// MinPeerPort excludes the ports of system services from dialing.
+const MinPeerPort = 1024
 
 // Scope is the extent of the network in which an address identifies one host.
 type Scope int
@@ -118,7 +118,7 @@ type addressPolicy struct {
 
 // checkTarget returns an error wrapping ErrForbiddenAddress unless target may be dialed.
 func (p addressPolicy) checkTarget(target netip.AddrPort) error {
-	if target.Port() < minimumPeerPort || !p.allowsAddress(target.Addr().Unmap()) {
+	if target.Port() < MinPeerPort || !p.allowsAddress(target.Addr().Unmap()) {
 		return fmt.Errorf("dial %s: %w", target, ErrForbiddenAddress)
 	}
 	return nil

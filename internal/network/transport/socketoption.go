@@ -76,12 +76,13 @@ func (c *Conn) MeasureSilence() time.Duration {
 	return time.Duration(readTCPInfo(c.socket).Last_data_recv) * time.Millisecond
 }
 
-// IsOnLAN reports whether the remote end is another host on a local network.
+// IsOnLAN reports whether the remote end is a member of the site, or another host on a local network.
 func (c *Conn) IsOnLAN() bool {
 	// The round trip tells a LAN from a VPN, whose hosts share a subnet too.
 	const maxLANRoundTrip = 10 * time.Millisecond
 	address := c.RemoteAddrPort().Addr()
-	return !c.isPunched && c.MinRoundTrip() <= maxLANRoundTrip && !address.IsLoopback() && IsOnLocalNetwork(address)
+	return c.isSiteMember ||
+		!c.isPunched && c.MinRoundTrip() <= maxLANRoundTrip && !address.IsLoopback() && IsOnLocalNetwork(address)
 }
 
 // disablePacing selects Reno. The scheduler controls

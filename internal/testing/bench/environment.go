@@ -23,8 +23,8 @@ type environment struct {
 	network   *testbed.Network
 	cluster   *testbed.Cluster
 	publisher *testbed.Publisher
-	// lan is nil unless a machine is on a LAN.
-	lan *testbed.LAN
+	// lans holds the subnets behind the router of the machines that are on a LAN.
+	lans []*testbed.LAN
 	// hosts and linkHosts are indexed by machine. See [environment.addHost].
 	hosts, linkHosts []*testbed.Host
 	isShaped         bool
@@ -73,15 +73,14 @@ func (e *environment) addHosts(ctx context.Context) (err error) {
 		}
 	}
 	if slices.ContainsFunc(machines, func(machine workload.Machine) bool { return machine.IsOnLAN }) {
-		e.lan, err = e.network.Router.AddLANBehindNAT(ctx, privateSubnet, testbed.PortPreservingNAT)
-		if err != nil {
+		if err := e.addLANs(ctx); err != nil {
 			return err
 		}
 	}
 	e.hosts, e.linkHosts = make([]*testbed.Host, len(machines)), make([]*testbed.Host, len(machines))
 	return parallel.ForEachLimited(ctx, setupConcurrency, machines,
 		func(ctx context.Context, machineIndex int, machine workload.Machine) (err error) {
-			e.hosts[machineIndex], e.linkHosts[machineIndex], err = e.addHost(ctx, machine)
+			e.hosts[machineIndex], e.linkHosts[machineIndex], err = e.addHost(ctx, machineIndex, machine)
 			return err
 		})
 }

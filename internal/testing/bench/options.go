@@ -60,6 +60,8 @@ type Options struct {
 	SyncAfterApt bool `json:"sync_after_apt"`
 	// DisableMDNS stands for a LAN without multicast.
 	DisableMDNS bool `json:"disable_mdns"`
+	// SiteFlags, if set, spreads the machines of the LAN over three subnets, and is passed to each of them.
+	SiteFlags []string `json:"site_flags,omitempty"`
 	// SkipReference omits a scenario's reference run, and the criteria that need it.
 	SkipReference bool `json:"skip_reference"`
 	// InjectFaults kills or pauses a tracker, the origin and some peers during the run.

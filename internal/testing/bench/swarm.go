@@ -162,6 +162,9 @@ func (s *swarmSystem) addPeers() (nodes []*testbed.Node, err error) {
 				return nil, err
 			}
 		}
+		if s.trace.Machines[machineIndex].IsOnLAN {
+			node.Flags = append(node.Flags, s.options.SiteFlags...)
+		}
 		if s.options.DisableMDNS {
 			node.Flags = append(node.Flags, "--mdns=false")
 		}

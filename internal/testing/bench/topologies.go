@@ -11,12 +11,28 @@ import (
 
 var privateSubnet = netip.MustParsePrefix("192.168.1.0/24")
 
+// addLANs creates the LAN, or the three subnets of a site.
+func (e *environment) addLANs(ctx context.Context) error {
+	lan, err := e.network.Router.AddLANBehindNAT(ctx, privateSubnet, testbed.PortPreservingNAT)
+	e.lans = append(e.lans, lan)
+	for _, subnet := range []string{"192.168.2.0/24", "192.168.3.0/24"} {
+		if err == nil && len(e.options.SiteFlags) > 0 {
+			lan, err = lan.AddSubnet(netip.MustParsePrefix(subnet))
+			e.lans = append(e.lans, lan)
+		}
+	}
+	return err
+}
+
 // addHost creates the host of machine. linkHost is the host whose link is shaped and counted:
 // host itself, or a router in front of it.
-func (e *environment) addHost(ctx context.Context, machine workload.Machine) (host, linkHost *testbed.Host, err error) {
+func (e *environment) addHost(
+	ctx context.Context, machineIndex int, machine workload.Machine,
+) (host, linkHost *testbed.Host, err error) {
 	if machine.IsOnLAN {
-		host, err = e.lan.AddHost()
-		return host, e.lan.Router, err
+		lan := e.lans[machineIndex%len(e.lans)]
+		host, err = lan.AddHost()
+		return host, lan.Router, err
 	}
 	linkHost, err = e.network.Router.AddHost()
 	if err != nil {

@@ -28,14 +28,21 @@ type lanMember struct {
 	address netip.Addr
 }
 
+// AddSubnet creates another LAN behind the same router, which forwards unicast packets between them.
+func (l *LAN) AddSubnet(subnet netip.Prefix) (*LAN, error) {
+	return l.Router.addNamedLAN(fmt.Sprintf("%s%x", bridgeName, subnet.Addr().AsSlice()), subnet)
+}
+
 // addLAN creates a LAN behind h, which takes the first address of subnet. Only h routes to subnet.
-func (h *Host) addLAN(subnet netip.Prefix) (*LAN, error) {
+func (h *Host) addLAN(subnet netip.Prefix) (*LAN, error) { return h.addNamedLAN(bridgeName, subnet) }
+
+func (h *Host) addNamedLAN(name string, subnet netip.Prefix) (*LAN, error) {
 	if h.network == nil {
 		return nil, errNoNamespace
 	}
 	lan, address := &LAN{Router: h, subnet: subnet}, subnet.Addr().Next()
 	bridge := &netlink.Bridge{LinkAttrs: netlink.NewLinkAttrs(), MulticastSnooping: new(false)}
-	bridge.Name, bridge.HardwareAddr = bridgeName, deriveHardwareAddress(address)
+	bridge.Name, bridge.HardwareAddr = name, deriveHardwareAddress(address)
 	if err := h.netlink.LinkAdd(bridge); err != nil {
 		return nil, fmt.Errorf("create a bridge on %s: %w", h.Address, err)
 	}

@@ -99,6 +99,9 @@ func (e *Exchange) fetchOnce(ctx context.Context, location index.Location) error
 		defer file.Release()
 		return file.Commit()
 	}
+	if e.config.OnFetch != nil {
+		e.config.OnFetch()
+	}
 	w := newWaiter(ctx)
 	if demand.HasClientMirror(ctx) {
 		ctx, w.cancelForMirror = context.WithCancelCause(ctx)

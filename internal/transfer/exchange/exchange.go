@@ -64,7 +64,11 @@ type Config struct {
 	IsOrigin bool
 	// IsMirror is set on an exporting peer and on a replica. Neighbors count its uploads as those of a mirror.
 	IsMirror bool
-	Servers  *mirror.Pool
+	// HasSite and HasSiteCache are those of [scheduler.Config].
+	HasSite, HasSiteCache bool
+	// OnFetch, if not nil, is called before a download starts. It must not block.
+	OnFetch func()
+	Servers *mirror.Pool
 	// Announce and Connect must not block.
 	Announce          func(discovery.Announce)
 	Connect           func(discovery.Contact)
@@ -172,6 +176,7 @@ func New(config Config) *Exchange {
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.scheduler = scheduler.New(scheduler.Config{
 		ID: config.ID, Effects: effects{e}, IsOrigin: config.IsOrigin, IsMirror: config.IsMirror,
+		HasSite: config.HasSite, HasSiteCache: config.HasSiteCache,
 		InboundLimit: e.downloadLimit.CountAvailableBytes,
 		Random:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})

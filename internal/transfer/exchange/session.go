@@ -125,6 +125,9 @@ func (e *Exchange) addSession(s *session) {
 		return
 	}
 	e.sessions[s.id] = s
+	if s.isLocal {
+		e.stats.LANNeighborCount++
+	}
 	e.startGossip(s)
 	e.poller.Add(s.conn)
 	e.workers.Go(func() { e.closeOnError(s, e.readSession(s)) })
@@ -185,6 +188,9 @@ func (e *Exchange) removeSession(s *session, reason error) {
 // closeSession ends a session that the scheduler no longer has.
 func (e *Exchange) closeSession(s *session, reason error) {
 	delete(e.sessions, s.id)
+	if s.isLocal {
+		e.stats.LANNeighborCount--
+	}
 	s.close()
 	if errors.Is(reason, index.ErrHashMismatch) || errors.Is(reason, index.ErrBadSignature) ||
 		errors.Is(reason, scheduler.ErrProtocol) || errors.Is(reason, scheduler.ErrWithheld) {

@@ -40,6 +40,8 @@ type Stats struct {
 	BytesDuplicate int64
 	NeighborCount  int
 	BannedCount    int
+	// LANNeighborCount is the part of NeighborCount on the LAN or at the site.
+	LANNeighborCount int
 	// UplinkRate, in bytes per second, was measured on Network. It is zero while it is unknown.
 	Network    netip.Prefix
 	UplinkRate int64

@@ -26,6 +26,9 @@ func (s *Scheduler) AddContacts(contacts []discovery.Contact) {
 			continue
 		}
 		s.Effects.Connect(contact)
+		if contact.Local && s.HasSite {
+			s.recordMemberDial()
+		}
 		p := &s.punches
 		if !contact.Reachable && len(p.pending) < maxNeighbors && !slices.Contains(p.pending, contact.ID) {
 			p.pending = append(p.pending, contact.ID)

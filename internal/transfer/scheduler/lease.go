@@ -94,6 +94,9 @@ func (s *Scheduler) applyDelegation(n *neighbor, message *sessionpb.Delegation) 
 
 // isForwardingLimited reports whether others wait for d while this node cannot forward more.
 func (s *Scheduler) isForwardingLimited(d *download) bool {
+	if s.uploadLimit.LANOnly && s.uploadLimit.MaxRate == 0 {
+		return false // A LAN is faster than the link to the servers, even before its rate has been measured.
+	}
 	return len(d.subscriptions) > 0 && s.uploadLimit.Enabled && s.servers.forwardedAt > s.now+maxForwardingBacklog
 }
 

@@ -16,6 +16,9 @@ const (
 	localStallTimeout = 2 * time.Second
 	// localOfferTime is the time that LAN neighbors get to offer what they have.
 	localOfferTime = 150 * time.Millisecond
+	// memberDialTime is the time that members get to open a session and offer, after the tracker has named them.
+	// It includes the connect request that introduces this node.
+	memberDialTime = 400 * time.Millisecond
 	// minLocalRate is the download rate, in bytes per second, below which remote sources join a holder on the LAN.
 	minLocalRate = 1 << 20
 	// Each doubling of the downloaders on the LAN, which all get one received piece, adds localDemandWeight to the
@@ -40,6 +43,8 @@ type localityState struct {
 	usesSites, dependsOnSites bool
 	// holderAt is when a neighbor on the LAN last offered the complete blob.
 	holderAt time.Duration
+	// membersDialedAt is when a reply for the download last named a LAN contact without a session.
+	membersDialedAt time.Duration
 	// deferred holds the pieces declined since reclaimedAt because the LAN will supply them.
 	deferred    bitset.BitSet
 	reclaimedAt time.Duration
@@ -66,7 +71,7 @@ func (s *Scheduler) selectLocalRole(n *neighbor, d *download) sessionpb.LocalRol
 
 // startLocality prepares the first subscriptions of d.
 func (s *Scheduler) startLocality(d *download) {
-	d.locality.isFetcher = d.locality.isFetcher || !s.sharesLink()
+	d.locality.isFetcher = d.locality.isFetcher || (!s.sharesLink() && !s.HasSite)
 	s.maintainSiteUse(d)
 }
 
@@ -112,7 +117,25 @@ func (s *Scheduler) shouldFetch(d *download) bool {
 			precedingCount++
 		}
 	}
+	if s.followsLANLease(d) {
+		for _, sub := range d.subscriptions {
+			if sub.localRole == passiveRole && sub.neighbor.kind == LocalNeighbor && sub.neighbor.isResponsive() {
+				// The lease holder is one of them, so the highest rank waits for a stall too.
+				precedingCount = max(precedingCount, 1)
+				if s.hasHigherRendezvousScore(sub.neighbor, uint64(d.Key)) {
+					precedingCount++
+				}
+			}
+		}
+	}
 	return precedingCount <= s.countLocalStalls()
+}
+
+// followsLANLease reports whether this node shares only on the LAN, where another one has had the lease of d.
+// The tracker gives one to the first of them that requests a blob.
+func (s *Scheduler) followsLANLease(d *download) bool {
+	return s.uploadLimit.LANOnly && !d.lease.isHolder &&
+		(d.request.downloaderCount > 0 || (s.tracker.connected && !d.request.answered))
 }
 
 func (s *Scheduler) hasHigherRendezvousScore(n *neighbor, subject uint64) bool {
@@ -179,16 +202,42 @@ func (s *Scheduler) expectsLocalHolder(d *download) bool {
 		return false
 	}
 	hasHolder := d.locality.holderAt != 0 && s.now-d.locality.holderAt < localStallTimeout
-	if s.now-d.startedAt >= localStallTimeout {
-		return hasHolder && s.downlink.rate.Read(s.now) >= minLocalRate
-	}
-	if hasHolder || (d.request.answered && d.request.holderCount == 0) {
-		return hasHolder
+	switch isLate := s.now-d.startedAt >= localStallTimeout; {
+	case isLate && s.downlink.rate.Read(s.now) < minLocalRate:
+		return false
+	case hasHolder, !isLate && s.awaitsSiteMembers(d):
+		return true
+	case isLate && (!s.HasSite || d.locality.isFetcher):
+		return false
+	case d.request.answered && d.request.holderCount == 0 && !s.HasSiteCache && !s.followsLANLease(d):
+		// The tracker's count omits a holder that shares only on the LAN, as a cache may.
+		return false
 	}
 	// A neighbor offers a few blobs at a time, so the wait lasts while it delivers.
 	return slices.ContainsFunc(s.neighbors.values, func(n *neighbor) bool {
 		return n.kind == LocalNeighbor && (len(n.inbound) > 0 || s.now-max(n.lastPieceAt, d.startedAt) < localOfferTime)
 	})
+}
+
+// awaitsSiteMembers reports whether sessions with members in other subnets, which mDNS cannot open, may be imminent.
+func (s *Scheduler) awaitsSiteMembers(d *download) bool {
+	return s.HasSite && (s.tracker.connected && !d.request.answered && !d.request.isDeferred ||
+		d.locality.membersDialedAt != 0 && s.now-d.locality.membersDialedAt < memberDialTime ||
+		s.HasSiteCache && s.now-d.startedAt < localOfferTime)
+}
+
+// recordMemberDial makes the downloads that have no source yet wait for a session with a LAN contact.
+func (s *Scheduler) recordMemberDial() {
+	for _, d := range s.downloads.values {
+		if !d.locality.isFetcher {
+			d.locality.membersDialedAt = s.now
+		}
+	}
+}
+
+// defersToSite reports whether d leaves the servers alone, even with a lease, because the site may have its blob.
+func (s *Scheduler) defersToSite(d *download) bool {
+	return s.HasSite && d.level < fallbackLevel && s.expectsLocalHolder(d)
 }
 
 // computeLocalDemandBonus returns what the other downloaders on the LAN add to the scarcity of d.

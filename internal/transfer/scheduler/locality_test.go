@@ -145,3 +145,70 @@ func TestSlowLANHolderDoesNotKeepAClientFromIdleMirrors(t *testing.T) {
 		t.Error("expected a mirror request within 1 s at 2 MB/s, actual none")
 	}
 }
+
+func TestLANOnlyMemberFollowsTheLeaseHolderUntilAStall(t *testing.T) {
+	for stallCount, expected := range []int{0, 1, 2} {
+		actual := 0
+		for _, id := range []discovery.PeerID{10, 11, 12} {
+			r := newRecorder()
+			r.ID = id
+			r.SetUploadPolicy(UploadPolicy{Enabled: true, LANOnly: true})
+			for _, otherID := range []discovery.PeerID{10, 11, 12} {
+				if otherID != id {
+					r.addLocalDownloader(otherID, passiveRole)
+				}
+			}
+			r.StartDownload(Download{Blob: missingBlob})
+			r.advanceBy(activeMaintenanceInterval)
+			r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: missingBlob.Key, DownloaderCount: 2}}})
+			r.advanceBy(3*localOfferTime + time.Duration(stallCount)*localStallTimeout)
+			if r.downloads.get(missingBlob.Key).locality.isFetcher {
+				actual++
+			}
+		}
+		if actual != expected {
+			t.Errorf("%d stalls: expected %d fetchers, actual %d", stallCount, expected, actual)
+		}
+	}
+}
+
+func TestLANOnlyPeerWithoutNeighborsSoonUsesServers(t *testing.T) {
+	r := newRecorder()
+	r.RemoveNeighbor(neighborID)
+	r.SetUploadPolicy(UploadPolicy{Enabled: true, LANOnly: true})
+	r.StartDownload(Download{Blob: missingBlob})
+	r.advanceBy(activeMaintenanceInterval)
+	r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: missingBlob.Key, DownloaderCount: 1}}})
+	if r.advanceBy(time.Second + activeMaintenanceInterval); len(r.requests) == 0 {
+		t.Error("after 1 s without the LAN source that the tracker counts: expected a server request, actual none")
+	}
+}
+
+func TestLeaseWaitsBrieflyForTheSite(t *testing.T) {
+	member := []discovery.Contact{{ID: 10, Reachable: true, Local: true}}
+	for name, test := range map[string]struct {
+		hasSite, hasCache bool
+		contacts          []discovery.Contact
+		expectsWait       bool
+	}{
+		"no site":         {false, false, member, false},
+		"no member":       {true, false, nil, false},
+		"a dialed member": {true, false, member, true},
+		"a cache":         {true, true, nil, true},
+	} {
+		r := newRecorder()
+		r.HasSite, r.HasSiteCache = test.hasSite, test.hasCache
+		r.StartDownload(Download{Blob: missingBlob})
+		r.advanceBy(time.Millisecond)
+		r.HandleReply(discovery.Reply{
+			Contacts: test.contacts, Files: []discovery.FileReply{{Key: missingBlob.Key, LeaseBytes: missingBlob.Size}},
+		})
+		r.advanceBy(activeMaintenanceInterval)
+		if isWaiting := len(r.requests) == 0; isWaiting != test.expectsWait {
+			t.Errorf("%s: expected waiting %t, actual %t", name, test.expectsWait, isWaiting)
+		}
+		if r.advanceBy(memberDialTime + 2*activeMaintenanceInterval); len(r.requests) == 0 {
+			t.Errorf("%s: expected a server request after %v, actual none", name, memberDialTime)
+		}
+	}
+}
