@@ -205,3 +205,21 @@ func TestSessionAtAFullDownlinkLosesPacketsAndKeepsItsOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestStormKeepsItsServerBytesWhenAllTrackersRestart(t *testing.T) {
+	t.Parallel()
+	restart := &TrackerRestart{Time: 2500 * time.Millisecond, PeerCount: 67_000, MaxHandshakeDelay: 3 * time.Second}
+	var faultFreeBytes, restartBytes int64
+	for seed := range uint64(3) {
+		trace, _ := generateSmallTrace(t, "storm", seed, 40)
+		faultFreeBytes += runTrace(t, trace, Config{Timeout: time.Hour}).ServerBytes
+		result := runTrace(t, trace, Config{Timeout: time.Hour, TrackerRestart: restart})
+		if restartBytes += result.ServerBytes; result.UnfinishedCount > 0 {
+			t.Errorf("seed %d: expected no unfinished upgrade, actual %d", seed, result.UnfinishedCount)
+		}
+	}
+	if restartBytes == faultFreeBytes || restartBytes > faultFreeBytes*3/2 {
+		t.Errorf("server bytes: expected another count than %d, at most 1.5 times that, actual %d",
+			faultFreeBytes, restartBytes)
+	}
+}
