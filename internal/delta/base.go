@@ -32,8 +32,6 @@ type Base interface {
 // openedFile is the content of a baseFile.
 type openedFile struct {
 	*io.SectionReader
-	// isDecompressed tells that the file is a kernel module, and the content its uncompressed form.
-	isDecompressed bool
 	// descriptor is nil if the file has none of its own.
 	descriptor *os.File
 }
@@ -98,7 +96,7 @@ func padToRecord(size int64) int64 { return (size + tarRecordSize - 1) &^ (tarRe
 func (f baseFile) isModule() bool { return strings.HasSuffix(f.path, moduleSuffix) }
 
 // imageContentSize returns the number of the file's bytes in a base image. An image has none of a compressed module,
-// because the intermediate versions of a chain have modules only in uncompressed form.
+// which is the base of a patch of its own.
 func (f baseFile) imageContentSize() int64 {
 	if f.isModule() {
 		return 0

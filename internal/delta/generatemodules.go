@@ -12,6 +12,7 @@ import (
 	"pkgswarm/internal/delta/entropy"
 	"pkgswarm/internal/delta/hints"
 	"pkgswarm/internal/delta/patch"
+	"pkgswarm/internal/delta/xz"
 )
 
 // groupPlainSize is the uncompressed size at which a group ends. Its rebuild then takes about a second.
@@ -74,12 +75,12 @@ func (g *moduleGroup) encode(ctx context.Context, pairs []modulePair) error {
 		maxSize = max(maxSize, pair.plainSize)
 	}
 	encoder, c := patch.NewEncoder(&memory), newCompressor(entropy.NewEncoder())
-	moduleHints, checked := hints.NewCoder(&memory, c.Coder, FormatVersion, maxSize), &checkedWriter{output: io.Discard}
+	moduleHints, checked := hints.NewPredictingCoder(&memory, c.Coder, maxSize), &checkedWriter{output: io.Discard}
 	runBuffer := allocateRuns(&memory, maxSize)
 	for _, pair := range pairs {
 		moduleMemory.Free()
 		base := arena.Allocate[byte](&moduleMemory, pair.basePlainSize)
-		_, baseErr := pair.base.decodeBlocks(ctx, base, 0, nil)
+		baseTokens, baseErr := pair.base.decodeBlocks(ctx, base, 0, arena.Allocate[xz.Token](&moduleMemory, len(base))[:0])
 		target, err := pair.target.readTarget(ctx, &moduleMemory, Range{Size: pair.Size}, 0, len(pair.target.blocks))
 		if errors.Join(baseErr, err) != nil {
 			continue
@@ -89,7 +90,7 @@ func (g *moduleGroup) encode(ctx context.Context, pairs []modulePair) error {
 		if err != nil {
 			return err
 		}
-		checked.remaining = pair.Size
+		checked.remaining, target.reference = pair.Size, hints.Reference{Plain: base, Tokens: baseTokens, Copies: copies}
 		if err := c.compress(ctx, checked, moduleHints, target); err != nil {
 			return err
 		}

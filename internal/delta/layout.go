@@ -63,6 +63,8 @@ type plainTarget struct {
 	runs   []patch.Run
 	tokens []xz.Token
 	layout
+	// reference is set for a kernel module, from format version 2 on.
+	reference hints.Reference
 }
 
 // compress codes the layout and the hints of target, and writes its compressed form to output.
@@ -70,7 +72,7 @@ func (c *compressor) compress(ctx context.Context, output io.Writer, coder *hint
 	plain := target.plain
 	blocks := resize(target.blocks, c.codeNumber(numberCount, len(target.blocks), 1+len(plain)/minBlockSpacing))
 	framing := resize(target.framing, len(blocks)+1)
-	coder.StartTarget(target.runs, target.tokens)
+	coder.StartTarget(target.runs, target.tokens, target.reference)
 	for index, block := range blocks {
 		if _, err := output.Write(c.codeFraming(framing[index], &c.lastFraming[0])); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"pkgswarm/internal/delta/entropy"
 	"pkgswarm/internal/delta/hints"
 	"pkgswarm/internal/delta/patch"
+	"pkgswarm/internal/delta/xz"
 )
 
 // moduleGroup is a sequence of kernel modules that share a patch and hints, and need no other group. In format version
@@ -43,11 +44,15 @@ func (p *patcher) rebuildModules(ctx context.Context, block []byte, partHints *c
 		var memory arena.Arena
 		defer memory.Free()
 		group, c := p.groups[groupIndex], partHints
-		if p.part.version > 1 {
-			c = newCompressor(entropy.NewDecoder(group.hints))
-		}
 		maxSize, _ := group.findMaxSizes()
-		moduleHints, checked := hints.NewCoder(&memory, c.Coder, p.part.version, maxSize), &checkedWriter{}
+		var moduleHints *hints.Coder
+		if p.part.version == 1 {
+			moduleHints = hints.NewCoder(&memory, c.Coder, p.part.version, maxSize)
+		} else {
+			c = newCompressor(entropy.NewDecoder(group.hints))
+			moduleHints = hints.NewPredictingCoder(&memory, c.Coder, maxSize)
+		}
+		checked := &checkedWriter{}
 		err := p.decodeGroup(ctx, group, func(current module, target plainTarget) error {
 			checked.output = &windowWriter{window: block, offset: current.Offset - p.part.block.Offset}
 			checked.remaining = current.Size
@@ -64,14 +69,18 @@ func (p *patcher) rebuildModules(ctx context.Context, block []byte, partHints *c
 func (p *patcher) decodeGroup(ctx context.Context, group moduleGroup, visit func(module, plainTarget) error) error {
 	var memory arena.Arena
 	defer memory.Free()
-	decoder := p.decoder
+	maxSize, maxBaseSize := group.findMaxSizes()
+	// Format version 1 needs neither the tokens of the base nor the copies.
+	decoder, listCopies := p.decoder, func() []patch.Copy { return nil }
+	var tokenBuffer []xz.Token
 	if p.part.version > 1 {
-		var err error
-		if decoder, err = patch.NewDecoder(&memory, group.patch); err != nil {
+		groupDecoder, err := patch.NewDecoder(&memory, group.patch)
+		if err != nil {
 			return err
 		}
+		decoder, listCopies = groupDecoder, groupDecoder.Copies
+		tokenBuffer = arena.Allocate[xz.Token](&memory, maxBaseSize)[:0]
 	}
-	maxSize, maxBaseSize := group.findMaxSizes()
 	plainBuffer, baseBuffer := arena.Allocate[byte](&memory, maxSize), arena.Allocate[byte](&memory, maxBaseSize)
 	runBuffer := allocateRuns(&memory, maxSize)
 	for _, current := range group.modules {
@@ -80,40 +89,40 @@ func (p *patcher) decodeGroup(ctx context.Context, group moduleGroup, visit func
 		}
 		file := p.files[current.fileIndex]
 		plain, base := plainBuffer[:current.plainSize], baseBuffer[:current.basePlainSize]
-		if err := readModule(ctx, base, p.base, file); err != nil {
+		baseTokens, err := readModule(ctx, base, tokenBuffer, p.base, file)
+		if err != nil {
 			return fmt.Errorf("read %s: %w", file.path, err)
 		}
 		runs, err := decodeTarget(decoder, runBuffer, bytes.NewReader(base), plain, current.checksum)
 		if err != nil {
 			return fmt.Errorf("patch %s: %w", file.path, err)
 		}
-		if err := visit(current, plainTarget{plain: plain, runs: runs}); err != nil {
+		reference := hints.Reference{Plain: base, Tokens: baseTokens, Copies: listCopies()}
+		if err := visit(current, plainTarget{plain: plain, runs: runs, reference: reference}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// readModule fills plain with the uncompressed content of a kernel module of base.
-func readModule(ctx context.Context, plain []byte, base Base, file baseFile) error {
+// readModule fills plain with the uncompressed content of a kernel module of base. Unless tokens is nil, it appends
+// the module's tokens.
+func readModule(ctx context.Context, plain []byte, tokens []xz.Token, base Base, file baseFile) ([]xz.Token, error) {
 	opened, err := base.openFile(file)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer opened.close()
-	if opened.isDecompressed {
-		return readFull(opened, plain, 0, ErrBaseMismatch)
-	}
 	compressed, err := openModule(opened.SectionReader)
 	if err != nil {
-		return classifyError(err, ErrBaseMismatch)
+		return nil, classifyError(err, ErrBaseMismatch)
 	}
 	if compressed.plainSize != int64(len(plain)) {
-		return fmt.Errorf("%w: expected %d uncompressed bytes, actual %d",
+		return nil, fmt.Errorf("%w: expected %d uncompressed bytes, actual %d",
 			ErrBaseMismatch, len(plain), compressed.plainSize)
 	}
-	_, err = compressed.decodeBlocks(ctx, plain, 0, nil)
-	return classifyError(err, ErrBaseMismatch)
+	tokens, err = compressed.decodeBlocks(ctx, plain, 0, tokens)
+	return tokens, classifyError(err, ErrBaseMismatch)
 }
 
 // windowWriter writes to window from offset on, and drops the bytes outside it.

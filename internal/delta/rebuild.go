@@ -89,34 +89,12 @@ func (d *Delta) rebuildPart(ctx context.Context, partIndex int, form Form, base 
 	if part.Output(form).Size == 0 {
 		return fmt.Errorf("%w: the delta does not yield form %d", ErrUnsupported, form)
 	}
-	// patchMemory is freed before the block's match finder, the largest allocation, is needed.
-	var memory, patchMemory arena.Arena
+	var memory arena.Arena
 	defer memory.Free()
-	defer patchMemory.Free()
-	patcher, err := d.openPatch(ctx, &patchMemory, partIndex, base)
+	block, c, err := d.decodeBlock(ctx, &memory, partIndex, form, base)
 	if err != nil {
 		return err
 	}
-	block := plainTarget{plain: arena.Allocate[byte](&memory, int(part.block.Size))}
-	if len(patcher.modules) == 0 && form == FormPublished {
-		block.runs = allocateRuns(&memory, len(block.plain))
-	}
-	block.runs, err = patcher.decodeRemainder(ctx, block.runs, block.plain)
-	if err != nil {
-		return err
-	}
-	var c *compressor
-	if slices.Contains(part.ListInputs(form), part.Hints) {
-		encodedHints, err := d.readSection(arena.Allocate[byte](&memory, int(part.Hints.Size)), part.Hints.Offset)
-		if err != nil {
-			return err
-		}
-		c = newCompressor(entropy.NewDecoder(encodedHints))
-	}
-	if err := patcher.rebuildModules(ctx, block.plain, c); err != nil {
-		return err
-	}
-	patchMemory.Free()
 	if form == FormPlain {
 		return part.writePlainOutput(output, block.plain)
 	}
@@ -130,6 +108,36 @@ func (d *Delta) rebuildPart(ctx context.Context, partIndex int, form Form, base 
 		return fmt.Errorf("%w: wrong size or checksum of the output", ErrCorrupt)
 	}
 	return nil
+}
+
+// decodeBlock returns the block of a part, and the decoder of its hints section if form needs that. Both are valid until
+// memory is freed.
+func (d *Delta) decodeBlock(ctx context.Context, memory *arena.Arena, partIndex int, form Form, base Base) (
+	block plainTarget, c *compressor, _ error,
+) {
+	// patchMemory is freed before the block's match finder, the largest allocation, is needed.
+	var patchMemory arena.Arena
+	defer patchMemory.Free()
+	patcher, err := d.openPatch(ctx, &patchMemory, partIndex, base)
+	if err != nil {
+		return block, nil, err
+	}
+	part := patcher.part
+	block.plain = arena.Allocate[byte](memory, int(part.block.Size))
+	if len(patcher.modules) == 0 && form == FormPublished {
+		block.runs = allocateRuns(memory, len(block.plain))
+	}
+	if block.runs, err = patcher.decodeRemainder(ctx, block.runs, block.plain); err != nil {
+		return block, nil, err
+	}
+	if slices.Contains(part.ListInputs(form), part.Hints) {
+		encodedHints, err := d.readSection(arena.Allocate[byte](memory, int(part.Hints.Size)), part.Hints.Offset)
+		if err != nil {
+			return block, nil, err
+		}
+		c = newCompressor(entropy.NewDecoder(encodedHints))
+	}
+	return block, c, patcher.rebuildModules(ctx, block.plain, c)
 }
 
 func (p *Part) writePlainOutput(output io.Writer, block []byte) error {

@@ -14,19 +14,11 @@ import (
 
 // scratchBase keeps a package's plain stream in an unlinked sparse file, and produces each block on first use.
 type scratchBase struct {
-	// Immutable after construction.
 	file       *os.File
 	blocks     []Range
 	checkBlock func(blockIndex int) error
 	writeBlock func(ctx context.Context, blockIndex int) error
-
-	states []blockState
-
-	// mu guards the uncompressed kernel modules, which follow the plain stream in file.
-	mu sync.Mutex
-	// modules is keyed by the offset of the compressed module in the plain stream.
-	modules  map[int64]Range
-	fileSize int64
+	states     []blockState
 }
 
 // blockState is locked while the block is written.
@@ -45,13 +37,7 @@ func newScratchBase(blocks []Range, directory string) (*scratchBase, error) {
 		file.Close()
 		return nil, err
 	}
-	return &scratchBase{
-		file:     file,
-		blocks:   blocks,
-		states:   make([]blockState, len(blocks)),
-		modules:  map[int64]Range{},
-		fileSize: blocks[len(blocks)-1].End(),
-	}, nil
+	return &scratchBase{file: file, blocks: blocks, states: make([]blockState, len(blocks))}, nil
 }
 
 // NewPackageBase returns the files of oldDeb. It decompresses the blocks that a rebuild needs into an unlinked file in
@@ -87,8 +73,8 @@ func NewPackageBase(oldDeb *io.SectionReader, scratchDirectory string) (Base, er
 }
 
 // NewPatchedBase returns the files of the package that d yields from previous, as the base for the next delta of a
-// chain. It applies the patches that a rebuild needs into an unlinked file in scratchDirectory. It reads no hints and
-// compresses nothing. The caller closes previous after the result.
+// chain. It applies the patches that a rebuild needs into an unlinked file in scratchDirectory. It reads the inputs of
+// [FormPlain]. The caller closes previous after the result.
 func NewPatchedBase(d *Delta, previous Base, scratchDirectory string) (Base, error) {
 	var blocks []Range
 	for _, part := range d.Parts {
@@ -105,44 +91,15 @@ func NewPatchedBase(d *Delta, previous Base, scratchDirectory string) (Base, err
 	}
 	b.checkBlock = func(blockIndex int) error { return checks[blockIndex]() }
 	b.writeBlock = func(ctx context.Context, blockIndex int) error {
-		return classifyError(b.applyPatch(ctx, d, blockIndex, previous), ErrCorrupt)
+		var memory arena.Arena
+		defer memory.Free()
+		block, _, err := d.decodeBlock(ctx, &memory, blockIndex, FormPlain, previous)
+		if err == nil {
+			_, err = b.file.WriteAt(block.plain, blocks[blockIndex].Offset)
+		}
+		return classifyError(err, ErrCorrupt)
 	}
 	return b, nil
-}
-
-func (b *scratchBase) applyPatch(ctx context.Context, d *Delta, partIndex int, previous Base) error {
-	var memory arena.Arena
-	defer memory.Free()
-	patcher, err := d.openPatch(ctx, &memory, partIndex, previous)
-	if err != nil {
-		return err
-	}
-	block := b.blocks[partIndex]
-	plain := arena.Allocate[byte](&memory, int(block.Size))
-	if _, err := patcher.decodeRemainder(ctx, nil, plain); err != nil {
-		return err
-	}
-	ranges, _ := patcher.listRemainder(block)
-	for _, piece := range ranges {
-		if _, err := b.file.WriteAt(piece.slice(plain), block.Offset+piece.Offset); err != nil {
-			return err
-		}
-	}
-	return d.Threads.forEach(len(patcher.groups), func(groupIndex int) error {
-		return patcher.decodeGroup(ctx, patcher.groups[groupIndex], b.storeModule)
-	})
-}
-
-func (b *scratchBase) storeModule(current module, target plainTarget) error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	stored := Range{b.fileSize, int64(len(target.plain))}
-	if _, err := b.file.WriteAt(target.plain, stored.Offset); err != nil {
-		return err
-	}
-	b.modules[current.Offset] = stored
-	b.fileSize = stored.End()
-	return nil
 }
 
 func (b *scratchBase) Close() error { return b.file.Close() }
@@ -209,12 +166,5 @@ func (b *scratchBase) prepareBlock(ctx context.Context, index int, waits bool) e
 }
 
 func (b *scratchBase) openFile(file baseFile) (openedFile, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	stored, isDecompressed := b.modules[file.Offset]
-	if !isDecompressed {
-		stored = file.Range
-	}
-	content := io.NewSectionReader(b.file, stored.Offset, stored.Size)
-	return openedFile{SectionReader: content, isDecompressed: isDecompressed}, nil
+	return openedFile{SectionReader: io.NewSectionReader(b.file, file.Offset, file.Size)}, nil
 }

@@ -1,9 +1,7 @@
 package hints
 
 import (
-	"encoding/binary"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"pkgswarm/internal/delta/entropy"
@@ -70,12 +68,7 @@ func (c *Coder) listCandidates(position, end int, history *xz.History) []candida
 
 // measureResumedRepeat returns the length, up to 7, of the match at position and distance.
 func (c *Coder) measureResumedRepeat(position int, distance uint32) int {
-	if position+8 > len(c.plain) {
-		return 0
-	}
-	source := position - int(distance)
-	difference := binary.LittleEndian.Uint64(c.plain[source:source+8]) ^ binary.LittleEndian.Uint64(c.plain[position:])
-	return bits.TrailingZeros64(difference|1<<63) / 8
+	return countEqualBytes(c.plain, position, c.plain, position-int(distance))
 }
 
 // codeChoice codes the next token, which ends by end.

@@ -2,7 +2,7 @@
 //
 // Most of xz's time goes into finding matches and choosing among them. Here a shallow search lists the likely tokens
 // at each position, and the hints say which one xz chose, or spell out a token that the search missed. The hints do
-// not depend on an older version of the block.
+// not depend on an older version of the block, unless its tokens are available as a [Reference].
 package hints
 
 import (
@@ -33,8 +33,10 @@ var (
 type Coder struct {
 	version int
 	coder   *entropy.Coder
-	finder  finder
 	encoder xz.Encoder
+	// A coder uses either finder or predictor.
+	finder    finder
+	predictor *predictor
 
 	// runs lists what the patch tells about the remaining tokens.
 	runs []patch.Run
@@ -64,16 +66,31 @@ func NewCoder(memory *arena.Arena, coder *entropy.Coder, version, maxBlockSize i
 	return c
 }
 
+// NewPredictingCoder is like [NewCoder] for targets that each have a [Reference].
+func NewPredictingCoder(memory *arena.Arena, coder *entropy.Coder, maxBlockSize int) *Coder {
+	c := &Coder{coder: coder, predictor: &predictor{}}
+	c.predictor.chains.allocate(memory, maxBlockSize)
+	return c
+}
+
 // StartTarget sets the runs of a patch's target, which consists of the following blocks, and for an encoder the
-// target's tokens. The coder modifies runs.
-func (c *Coder) StartTarget(runs []patch.Run, tokens []xz.Token) {
-	c.runs, c.tokens = runs, tokens
+// target's tokens. The coder modifies runs. Only a predicting coder uses reference, which must not be empty.
+func (c *Coder) StartTarget(runs []patch.Run, tokens []xz.Token, reference Reference) {
+	c.runs, c.tokens, c.plain = runs, tokens, nil
+	if c.predictor != nil {
+		c.predictor.startTarget(reference)
+	}
 }
 
 // CodeBlock codes the hints of block, whose content is plain, and writes its compressed chunks to output.
 func (c *Coder) CodeBlock(ctx context.Context, output io.Writer, block xz.Block, plain []byte) error {
+	if p := c.predictor; p != nil {
+		p.blockOffset, p.nextCopyPosition = p.blockOffset+len(c.plain), 0
+		p.chains.startBlock(plain, block.DictionarySize)
+	} else {
+		c.finder.startBlock(plain, block.DictionarySize)
+	}
 	c.plain, c.position, c.history = plain, 0, xz.NewHistory()
-	c.finder.startBlock(plain, block.DictionarySize)
 	c.encoder.StartBlock(plain)
 	for _, chunk := range block.Chunks {
 		if err := ctx.Err(); err != nil {
@@ -116,7 +133,7 @@ func (c *Coder) codeChunk(chunk xz.Chunk) error {
 	if chunk.ResetsState() {
 		c.history = xz.NewHistory()
 	}
-	isSparse := !chunk.IsStored() && c.codeIsSparse(chunk)
+	isSparse := !chunk.IsStored() && c.predictor == nil && c.codeIsSparse(chunk)
 	for end := c.position + chunk.PlainSize; c.position < end; {
 		var err error
 		switch length, distance := c.takeRun(end - c.position); {
@@ -125,6 +142,8 @@ func (c *Coder) codeChunk(chunk xz.Chunk) error {
 			c.position += length
 		case distance == patch.DistanceLiterals:
 			c.codeLiterals(length)
+		case distance == patch.DistanceUnknown && c.predictor != nil:
+			err = c.codePredictedTokens(c.position + length)
 		case distance == patch.DistanceUnknown:
 			err = c.codeUnknownTokens(c.position+length, isSparse)
 		case length < xz.MinMatchLength || distance > uint32(c.position):

@@ -47,14 +47,14 @@ func (c Copy) shift() int { return int(c.Source - c.Position) }
 func (c Copy) sourceEnd() int64 { return int64(c.Source) + int64(c.Length) }
 
 // codeCopies codes the list of copies, and each source relative to the nearest of the recent alignments.
-func (c *Coder) codeCopies(memory *arena.Arena, copies []Copy) ([]Copy, error) {
+func (c *Coder) codeCopies(copies []Copy) ([]Copy, error) {
 	countRows := &c.copyCount
 	copyCount := c.main.CodeUnsigned(copyLearningRate, uint32(len(copies)), countRows, countRows, countRows, countRows)
 	if copyCount > uint32(min(maxCopyCount, len(c.output))) {
 		return nil, fmt.Errorf("%w: %d copies for %d bytes", ErrInvalid, copyCount, len(c.output))
 	}
 	if c.main.IsDecoder() {
-		copies = arena.Allocate[Copy](memory, int(copyCount))
+		copies = slices.Grow(c.copies[:0], int(copyCount))[:copyCount]
 	}
 	var recentShifts [8]int32
 	// A class is half of a bit length.

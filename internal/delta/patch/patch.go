@@ -52,6 +52,7 @@ type Coder struct {
 	// encoder maintains it too.
 	output []byte
 	runs   []Run
+	copies []Copy
 	// readBuffer receives the reads of the base that serve several copies.
 	readBuffer []byte
 	edits      editModel
@@ -118,9 +119,12 @@ func (c *Coder) Decode(runs []Run, base io.ReaderAt, output []byte) ([]Run, erro
 	return c.runs, err
 }
 
+// Copies returns those of the last target. They are valid until the next one.
+func (c *Coder) Copies() []Copy { return c.copies }
+
 func (c *Coder) codeTarget(memory *arena.Arena, base io.ReaderAt, copies []Copy) error {
-	copies, err := c.codeCopies(memory, copies)
-	if err != nil {
+	copies, err := c.codeCopies(copies)
+	if c.copies = copies; err != nil {
 		return err
 	}
 	if err := c.readCopies(memory, base, copies); err != nil {
