@@ -170,6 +170,8 @@ func (e *partEncoder) readBlock(ctx context.Context, index int) (plainTarget, er
 func (e *partEncoder) encodeHints(ctx context.Context, block plainTarget) error {
 	c, target := newCompressor(entropy.NewEncoder()), e.part.Target
 	checked := &checkedWriter{output: io.Discard, remaining: target.Size}
+	block.blocks = slices.Clone(block.blocks)
+	block.blocks[0].DictionarySize = hints.SelectWindowSize(block.tokens, block.blocks[0].DictionarySize)
 	blockHints := hints.NewCoder(&e.memory, c.Coder, FormatVersion, len(block.plain))
 	if err := c.compress(ctx, checked, blockHints, block); err != nil {
 		return err

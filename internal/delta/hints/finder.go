@@ -70,6 +70,25 @@ func countWindowBits(size int) int {
 	return min(bits.Len(uint(max(size, 1<<minWindowBits)-1)), maxWindowBits)
 }
 
+// SelectWindowSize returns a dictionary size for the hints of a block with tokens. It is smaller than dictionarySize if
+// hardly any match is distant, as between compressed files. The finder's tables then need little memory and time.
+func SelectWindowSize(tokens []xz.Token, dictionarySize int) int {
+	// A match beyond the window costs about 2 bytes, which is then 0.03% of the compressed block.
+	const costPerDistantMatch, minBits = 6000 * 8 * xz.CostPerBit, 20
+	var matchCounts [33]int64
+	var cost int64
+	for _, token := range tokens {
+		cost += int64(token.Cost)
+		matchCounts[bits.Len32(token.Distance)] += int64(entropy.ToBit(token.Kind == xz.KindMatch))
+	}
+	for windowBits := len(matchCounts) - 1; windowBits > minBits; windowBits-- {
+		if cost -= matchCounts[windowBits] * costPerDistantMatch; cost < 0 {
+			return min(dictionarySize, 1<<min(windowBits, 30))
+		}
+	}
+	return min(dictionarySize, 1<<minBits)
+}
+
 // countHeads returns the size of a table. Data has fewer distinct short keys than long ones.
 func countHeads(table, windowBits int) int { return 1 << (windowBits - 3 + 2*table) }
 
