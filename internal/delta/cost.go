@@ -10,29 +10,32 @@ const (
 	costPerPatchByteOfVersion1 = 330 * time.Nanosecond
 	costPerBlockByte           = 4 * time.Nanosecond
 	// Compression costs time for its output and for its input.
-	costPerCompressedByte   = 170 * time.Nanosecond
-	costPerUncompressedByte = 25 * time.Nanosecond
-	// typicalCompressionRatio is the uncompressed size of a block or a kernel module over its compressed size.
+	costPerCompressedByte   = 130 * time.Nanosecond
+	costPerUncompressedByte = 19 * time.Nanosecond
+	// Every form compresses the kernel modules. The block around them is nearly incompressible, which is faster.
+	costPerModuleByte           = 22 * time.Nanosecond
+	costPerModuleByteOfVersion1 = 45 * time.Nanosecond
+	costPerIncompressibleByte   = 25 * time.Nanosecond
+	// typicalCompressionRatio is the uncompressed size of a block over its compressed size.
 	typicalCompressionRatio = 5
 )
 
 // EstimateCost returns the processor time that the part needs to yield form. It uses only the exported fields of a
 // part that no delta has returned, so a caller can estimate the cost of typical sizes.
 func (p *Part) EstimateCost(form Form) time.Duration {
-	patchByteCost := costPerPatchByte
+	patchByteCost, moduleByteCost := costPerPatchByte, costPerModuleByte
 	if p.version == 1 {
-		patchByteCost = costPerPatchByteOfVersion1
+		patchByteCost, moduleByteCost = costPerPatchByteOfVersion1, costPerModuleByteOfVersion1
 	}
 	cost := costPerPart + time.Duration(p.Patch.Size)*patchByteCost + time.Duration(p.PlainSize)*costPerBlockByte
+	compressionCost := time.Duration(p.Target.Size)*costPerCompressedByte +
+		time.Duration(p.PlainSize)*costPerUncompressedByte
 	if moduleSize := p.PlainSize - p.block.Size; p.block.Size > 0 && moduleSize > 0 {
-		return cost + estimateCompressionCost(moduleSize/typicalCompressionRatio, moduleSize)
+		cost += time.Duration(moduleSize) * moduleByteCost
+		compressionCost = time.Duration(p.Target.Size) * costPerIncompressibleByte
 	}
 	if form == FormPublished {
-		cost += estimateCompressionCost(p.Target.Size, p.PlainSize)
+		cost += compressionCost
 	}
 	return cost
-}
-
-func estimateCompressionCost(compressedSize, uncompressedSize int64) time.Duration {
-	return time.Duration(compressedSize)*costPerCompressedByte + time.Duration(uncompressedSize)*costPerUncompressedByte
 }

@@ -330,7 +330,7 @@ func TestChainNeedsNoHintsOfIntermediateVersions(t *testing.T) {
 	first := newKernelPackage(10_000)
 	first.Files = append(first.Files, deltatest.File{Path: changelogPath, Content: deltatest.NewContent(8, 5000)})
 	second := first.Upgrade("2.0", 2)
-	// The first delta carries a new module compressed, and the second one uses it uncompressed.
+	// The first delta carries a new module compressed, and the second one uses it as a base.
 	newModule := deltatest.File{Path: "usr/lib/new.ko.xz", Content: deltatest.NewContent(9, 9000)}
 	second.Files = append(second.Files, newModule)
 	third := second.Upgrade("3.0", 3)

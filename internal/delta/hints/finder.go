@@ -70,23 +70,18 @@ func countWindowBits(size int) int {
 	return min(bits.Len(uint(max(size, 1<<minWindowBits)-1)), maxWindowBits)
 }
 
-// SelectWindowSize returns a dictionary size for the hints of a block with tokens. It is smaller than dictionarySize if
-// hardly any match is distant, as between compressed files. The finder's tables then need little memory and time.
+// SelectWindowSize returns the dictionary size for the hints of a block with tokens. It is smaller than dictionarySize
+// if hardly any token is a match, as in compressed files. The finder's tables then need little memory and time.
 func SelectWindowSize(tokens []xz.Token, dictionarySize int) int {
-	// A match beyond the window costs about 2 bytes, which is then 0.03% of the compressed block.
-	const costPerDistantMatch, minBits = 6000 * 8 * xz.CostPerBit, 20
-	var matchCounts [33]int64
-	var cost int64
+	const sparseWindowSize, tokensPerMatch = 1 << 20, 32
+	matchCount := 0
 	for _, token := range tokens {
-		cost += int64(token.Cost)
-		matchCounts[bits.Len32(token.Distance)] += int64(entropy.ToBit(token.Kind == xz.KindMatch))
+		matchCount += entropy.ToBit(token.Length > 1)
 	}
-	for windowBits := len(matchCounts) - 1; windowBits > minBits; windowBits-- {
-		if cost -= matchCounts[windowBits] * costPerDistantMatch; cost < 0 {
-			return min(dictionarySize, 1<<min(windowBits, 30))
-		}
+	if matchCount < len(tokens)/tokensPerMatch {
+		return min(dictionarySize, sparseWindowSize)
 	}
-	return min(dictionarySize, 1<<minBits)
+	return dictionarySize
 }
 
 // countHeads returns the size of a table. Data has fewer distinct short keys than long ones.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	missLearningRate = 150
+	missLearningRate = 200
 	// checkpointInterval is the number of tokens between the positions that a seek can start from.
 	checkpointInterval = 64
 	// regionBits is the logarithm of the size of the regions whose displacement is recorded.

@@ -1,0 +1,119 @@
+package hints
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"os/exec"
+	"reflect"
+	"slices"
+	"testing"
+
+	"pkgswarm/internal/delta/arena"
+	"pkgswarm/internal/delta/deltatest"
+	"pkgswarm/internal/delta/entropy"
+	"pkgswarm/internal/delta/patch"
+	"pkgswarm/internal/delta/xz"
+)
+
+func TestNativeInsertionEqualsTheSpecification(t *testing.T) {
+	// The block exceeds the window, so the ring of links wraps around.
+	plain := slices.Concat(deltatest.NewContent(1, 50_000), make([]byte, 1000), deltatest.NewContent(1, 777))
+	var memory arena.Arena
+	defer memory.Free()
+	var finders [2]finder
+	for index, link := range []func(*finder, int, *batchLinks, *batchKeys){linkBatchPortably, linkBatch} {
+		f := &finders[index]
+		f.allocate(&memory, len(plain))
+		f.startBlock(plain, 1<<14)
+		for start := 0; start < len(plain); start += batchSize {
+			link(f, start, (*batchLinks)(f.links[start&f.linkMask*linkPairSize:]), f.loadKeys(start+batchSize))
+		}
+	}
+	if !reflect.DeepEqual(&finders[0], &finders[1]) {
+		t.Error("the tables of the two implementations differ")
+	}
+}
+
+// compressedTarget is content with the decisions of xz.
+type compressedTarget struct {
+	plain  []byte
+	blocks []xz.Block
+	tokens []xz.Token
+	chunks []byte
+}
+
+func compressTarget(t *testing.T, plain []byte) compressedTarget {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), "xz", "--block-size=100000", "--lzma2=dict=64KiB")
+	command.Stdin = bytes.NewReader(plain)
+	stream, err := command.Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	target := compressedTarget{plain: plain}
+	target.blocks, err = xz.ListBlocks(io.NewSectionReader(bytes.NewReader(stream), 0, int64(len(stream))), len(plain))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, block := range target.blocks {
+		chunks := stream[block.Offset:][:block.Size]
+		target.chunks = append(target.chunks, chunks...)
+		target.tokens, err = new(xz.Decoder).AppendTokens(target.tokens, make([]byte, block.PlainSize), chunks)
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return target
+}
+
+// codeTarget returns the chunks that a predicting coder yields for target.
+func codeTarget(t *testing.T, coder *entropy.Coder, target compressedTarget, reference Reference) ([]byte, error) {
+	var memory arena.Arena
+	defer memory.Free()
+	c := NewPredictingCoder(&memory, coder, len(target.plain))
+	if coder.IsDecoder() {
+		target.tokens = nil
+	}
+	c.StartTarget(nil, target.tokens, reference)
+	var output bytes.Buffer
+	for _, block := range target.blocks {
+		if err := c.CodeBlock(t.Context(), &output, block, target.plain[:block.PlainSize]); err != nil {
+			return nil, err
+		}
+		target.plain = target.plain[block.PlainSize:]
+	}
+	return output.Bytes(), nil
+}
+
+func TestReferenceOnlyChangesTheSizeOfHints(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	oldPlain := deltatest.NewContent(1, 250_000)
+	const insertedAt, insertedSize = 120_000, 1000
+	newPlain := slices.Concat(oldPlain[:insertedAt], deltatest.NewContent(2, insertedSize), oldPlain[insertedAt:])
+	for range 200 {
+		newPlain[random.IntN(len(newPlain))]++
+	}
+	old, target := compressTarget(t, oldPlain), compressTarget(t, newPlain)
+	unrelated := compressTarget(t, deltatest.NewContent(3, 5000))
+	copies := []patch.Copy{
+		{Length: insertedAt},
+		{Position: insertedAt + insertedSize, Source: insertedAt, Length: int32(len(oldPlain) - insertedAt)},
+	}
+	var sizes []int
+	for index, reference := range []Reference{{old.plain, old.tokens, copies}, {unrelated.plain, unrelated.tokens, nil}} {
+		encoder := entropy.NewEncoder()
+		if _, err := codeTarget(t, encoder, target, reference); err != nil {
+			t.Fatal(err)
+		}
+		encoded := encoder.Finish()
+		actual, err := codeTarget(t, entropy.NewDecoder(encoded), target, reference)
+		if err != nil || !bytes.Equal(actual, target.chunks) {
+			t.Fatalf("reference %d: the chunks differ from those of xz, with error %v", index, err)
+		}
+		sizes = append(sizes, len(encoded))
+	}
+	if sizes[0] > sizes[1]/3 {
+		t.Errorf("expected under a third of %d bytes of hints with the older version, actual %d", sizes[1], sizes[0])
+	}
+}
