@@ -80,7 +80,8 @@ func (g *moduleGroup) encode(ctx context.Context, pairs []modulePair) error {
 	for _, pair := range pairs {
 		moduleMemory.Free()
 		base := arena.Allocate[byte](&moduleMemory, pair.basePlainSize)
-		baseTokens, baseErr := pair.base.decodeBlocks(ctx, base, 0, arena.Allocate[xz.Token](&moduleMemory, len(base))[:0])
+		baseTokens := arena.Allocate[xz.Token](&moduleMemory, len(base))[:0]
+		baseTokens, baseErr := pair.base.decodeBlocks(ctx, base, 0, baseTokens)
 		target, err := pair.target.readTarget(ctx, &moduleMemory, Range{Size: pair.Size}, 0, len(pair.target.blocks))
 		if errors.Join(baseErr, err) != nil {
 			continue
@@ -90,7 +91,8 @@ func (g *moduleGroup) encode(ctx context.Context, pairs []modulePair) error {
 		if err != nil {
 			return err
 		}
-		checked.remaining, target.reference = pair.Size, hints.Reference{Plain: base, Tokens: baseTokens, Copies: copies}
+		checked.remaining = pair.Size
+		target.reference = hints.Reference{Plain: base, Tokens: baseTokens, Copies: copies}
 		if err := c.compress(ctx, checked, moduleHints, target); err != nil {
 			return err
 		}

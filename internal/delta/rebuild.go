@@ -110,8 +110,8 @@ func (d *Delta) rebuildPart(ctx context.Context, partIndex int, form Form, base 
 	return nil
 }
 
-// decodeBlock returns the block of a part, and the decoder of its hints section if form needs that. Both are valid until
-// memory is freed.
+// decodeBlock returns the block of a part, and the decoder of its hints section if form needs that. Both are valid
+// until memory is freed.
 func (d *Delta) decodeBlock(ctx context.Context, memory *arena.Arena, partIndex int, form Form, base Base) (
 	block plainTarget, c *compressor, _ error,
 ) {

@@ -84,12 +84,12 @@ func (f *chainFinder) iterateMatches(position, end int) iter.Seq2[int, uint32] {
 	return func(yield func(int, uint32) bool) {
 		data, lowest := f.plain[position:min(end, position+xz.MaxMatchLength)], max(position-f.maxDistance, 0)
 		// The search follows the chain of the key at offset, whose previous occurrence is the farthest.
-		source, offset, length := position, 0, chainKeySize-1
+		offset, length := 0, chainKeySize-1
 		for range maxSearchCount {
 			if length >= len(data) {
 				return
 			}
-			source = f.loadLink(position+offset) - offset
+			source := f.loadLink(position+offset) - offset
 			for keyOffset := offset + 1; keyOffset+chainKeySize <= length+1; keyOffset++ {
 				if other := f.loadLink(position+keyOffset) - keyOffset; other < source {
 					source, offset = other, keyOffset

@@ -101,7 +101,8 @@ func TestReferenceOnlyChangesTheSizeOfHints(t *testing.T) {
 		{Position: insertedAt + insertedSize, Source: insertedAt, Length: int32(len(oldPlain) - insertedAt)},
 	}
 	var sizes []int
-	for index, reference := range []Reference{{old.plain, old.tokens, copies}, {unrelated.plain, unrelated.tokens, nil}} {
+	references := []Reference{{old.plain, old.tokens, copies}, {unrelated.plain, unrelated.tokens, nil}}
+	for index, reference := range references {
 		encoder := entropy.NewEncoder()
 		if _, err := codeTarget(t, encoder, target, reference); err != nil {
 			t.Fatal(err)

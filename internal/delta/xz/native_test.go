@@ -59,7 +59,7 @@ func TestNativeCodersEqualTheSpecification(t *testing.T) {
 		}
 		payload := encoded[0].Bytes()[chunk.headerSize():]
 		if actual := compareDecoders(t, chunk, payload); !bytes.Equal(actual, plain) {
-			t.Fatalf("iteration %d: expected %d decoded bytes, actual %d other ones", iteration, len(plain), len(actual))
+			t.Fatalf("iteration %d: expected %d bytes, actual %d other ones", iteration, len(plain), len(actual))
 		}
 		payload[random.IntN(len(payload))] ^= 1 << random.IntN(8)
 		compareDecoders(t, chunk, payload)
