@@ -59,8 +59,6 @@ func newPrepareCommand() *cobra.Command {
 		"`DURATION` between the last untimed publish and the first storm")
 	flags.IntVar(&plan.StormCount, "storms", plan.StormCount, "`COUNT` of timed generations")
 	flags.DurationVar(&plan.Interval, "interval", plan.Interval, "`DURATION` between timed publishes")
-	flags.DurationVar(&plan.PublishTime, "publish-time", plan.PublishTime,
-		"expected `DURATION` of a publish, after which upgrades start")
 	flags.DurationVar(&plan.MirrorSyncDelay, "mirror-sync-delay", plan.MirrorSyncDelay,
 		"`DURATION` until the mirrors have a timed generation")
 	flags.IntVar(&plan.PowerLossStorm, "power-loss-storm", 0,

@@ -21,6 +21,8 @@ type HostSample struct {
 	BusyCPUSeconds, TotalCPUSeconds float64
 	Usage                           testbed.Usage `json:",omitzero"`
 	Reported                        ByteCounters  `json:",omitempty"`
+	// CopyBytes is what the origin or a replica has sent to the others of them.
+	CopyBytes int64 `json:",omitempty"`
 }
 
 // HostUpgrade is an upgrade as its machine timed it. Times count from the scheduled start.
@@ -54,9 +56,10 @@ type ExternalRun struct {
 	// Epoch is time zero of the trace.
 	Epoch, FirstSampleTime time.Time
 	// Peers is indexed by machine.
-	Origin                   HostMeasurements
-	Trackers, Mirrors, Peers []HostMeasurements
-	// HasFaults omits the criteria on waits and server bytes.
+	Origin                             HostMeasurements
+	Replicas, Trackers, Mirrors, Peers []HostMeasurements
+	Targets                            workload.Targets
+	// HasFaults omits the criteria of Targets.
 	HasFaults bool
 }
 
@@ -87,16 +90,17 @@ func (e *ExternalRun) BuildReport() *Report {
 		}
 	}
 	report := r.buildReport(e.buildSnapshot(0), e.buildSnapshot(len(e.Origin.Samples)-1), samples)
-	report.Name, report.LinkNames[len(report.LinkNames)-2] = e.Name, "origin"
+	report.Name, report.LinkNames[len(report.LinkNames)-2] = e.Name, "origin+replicas"
+	report.Options.ReplicaCount = len(e.Replicas)
 	for _, site := range slices.Sorted(maps.Keys(sites)) {
 		report.addGroup("site "+site, func(upgrade UpgradeResult, _ MachineResult) bool {
 			return e.Peers[upgrade.MachineIndex].Site == site
 		})
 	}
+	report.WireSeconds = e.Targets.WireTime
 	report.RequireAtMost("failed upgrades", float64(report.Groups[0].FailureCount), 0)
 	if !e.HasFaults {
-		report.requireWaitNearBound(1.5)
-		report.requireFewServerBytes(3)
+		report.requireTargets(e.Targets)
 	}
 	return report
 }
@@ -124,10 +128,13 @@ func (e *ExternalRun) buildSnapshot(sampleIndex int) (current snapshot) {
 		current.totalCPUSeconds += hostSample.TotalCPUSeconds
 		return hostSample
 	}
-	origin := addHost(e.Origin)
-	current.originBytes = origin.Link.SentBytes
-	current.originLinkBytes = origin.Link.SentBytes
-	current.originUsage = origin.Usage
+	for _, host := range append([]HostMeasurements{e.Origin}, e.Replicas...) {
+		server := addHost(host)
+		current.originBytes += server.Link.SentBytes
+		current.replicaCopyBytes += server.CopyBytes
+	}
+	current.originLinkBytes = current.originBytes / int64(1+len(e.Replicas))
+	current.originUsage = e.Origin.Samples[sampleIndex].Usage
 	for _, host := range e.Trackers {
 		tracker := addHost(host)
 		current.trackerBytes += tracker.Link.SentBytes

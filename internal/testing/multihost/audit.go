@@ -9,13 +9,14 @@ import (
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/peer"
 	"pkgswarm/internal/testing/checker"
+	"pkgswarm/internal/testing/testbed"
 )
 
 const statusTimeout = 5 * time.Second
 
 // daemonStatus holds the status fields that the driver reads.
 type daemonStatus struct {
-	Generation       uint64 `json:"generation"`
+	testbed.Status
 	LatestGeneration uint64 `json:"latest_generation"`
 }
 

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pkgswarm/internal/testing/bench"
 	"pkgswarm/internal/testing/checker"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
@@ -42,6 +41,8 @@ type HostOptions struct {
 type driver struct {
 	// acknowledgement is the last publish that an origin has acknowledged, or nil.
 	acknowledgement atomic.Pointer[checker.Event]
+	// acknowledgementTimes is used only by an origin.
+	acknowledgementTimes *acknowledgementTimes
 
 	HostOptions
 	plan    *Plan
@@ -71,7 +72,7 @@ func RunHost(ctx context.Context, options HostOptions) error {
 		HostOptions: options, plan: plan, spec: plan.Hosts[options.HostIndex],
 		name: plan.formatHostName(options.HostIndex), storms: plan.generateStorms(),
 	}
-	d.archive = d.storms[0].Archive
+	d.archive, d.acknowledgementTimes = d.storms[0].Archive, newAcknowledgementTimes(plan)
 	for _, directory := range []*string{&d.WorkDirectory, &d.OutputDirectory} {
 		*directory, err = filepath.Abs(*directory)
 		if err := errors.Join(err, os.MkdirAll(*directory, 0o755)); err != nil {
@@ -97,16 +98,16 @@ func (d *driver) runPlan(ctx context.Context) error {
 	if err := d.link.Apply(ctx); err != nil {
 		return err
 	}
-	tasks := []func(context.Context) error{d.collectSamples}
+	tasks := []func(context.Context) error{d.shapeLink, d.collectSamples}
 	switch d.spec.Role {
 	case RoleOrigin:
 		tasks = append(tasks, d.runOrigin, d.serveMetadata)
-	case RoleTracker:
+	case RoleReplica, RoleTracker:
 		tasks = append(tasks, d.recordFinalStatus)
 	case RoleMirror:
 		tasks = append(tasks, d.runMirror, d.serveArchive)
 	case RolePeer:
-		tasks = append(tasks, d.runPeer, d.watchHeads)
+		tasks = append(tasks, d.runPeer)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -132,35 +133,25 @@ func (d *driver) runPlan(ctx context.Context) error {
 	return nil
 }
 
-func (d *driver) newAccessLink() *testbed.AccessLink {
-	link := &testbed.AccessLink{
-		Host: d.Host, Interface: d.Interface, QueueDelay: bench.NewOptions().QueueDelay, FilteredPort: servicePort,
-		ExemptPort: metadataPort,
-	}
-	switch trace := d.storms[0]; d.spec.Role {
-	case RolePeer:
-		link.Class, link.ExemptPort = trace.Machines[d.plan.findRoleIndex(d.HostIndex)].Class, 0
-	case RoleOrigin:
-		link.Class.Uplink = trace.Servers.OriginUplink
-	case RoleTracker, RoleMirror:
-		link.Class.Uplink = trace.Servers.MirrorUplink
-	}
-	return link
-}
-
 func (d *driver) newNode() *testbed.Node {
-	node := testbed.NewNode(string(d.spec.Role))
+	role := d.spec.Role
+	if role == RoleReplica {
+		role = RolePeer
+	}
+	node := testbed.NewNode(string(role))
 	node.Name, node.Host, node.Binary, node.Address = d.name, d.Host, d.Binary, d.spec.formatAddress(servicePort)
 	node.StateDirectory, node.LogPath = d.StateDirectory, filepath.Join(d.WorkDirectory, "daemon.log")
 	initDirectory := filepath.Join(d.PlanDirectory, initDirectoryName)
 	swarmFlag := "--swarm=" + filepath.Join(initDirectory, "swarm.toml")
+	keyFlag := fmt.Sprintf("--key=%s/%ss/%d.key", initDirectory, d.spec.Role, d.plan.findRoleIndex(d.HostIndex))
 	switch d.spec.Role {
 	case RoleTracker:
-		node.Flags = []string{
-			swarmFlag, fmt.Sprintf("--key=%s/trackers/%d.key", initDirectory, d.plan.findRoleIndex(d.HostIndex)),
-		}
-	case RolePeer:
+		node.Flags = []string{swarmFlag, keyFlag}
+	case RoleReplica, RolePeer:
 		node.Flags, node.GatewayAddress = append([]string{swarmFlag}, d.PeerFlags...), gatewayAddress
+		if d.spec.Role == RoleReplica {
+			node.Flags = append(node.Flags, "--prefetch=all", keyFlag)
+		}
 		// Without the machine's system bus, its battery and metered connections do not affect the peer.
 		node.Environment = []string{"DBUS_SYSTEM_BUS_ADDRESS=unix:path=" + filepath.Join(d.WorkDirectory, "bus")}
 	case RoleOrigin, RoleMirror:
@@ -185,7 +176,7 @@ func (d *driver) startDaemon(ctx context.Context) error {
 	case RolePeer:
 		// Peers start after the servers, and spread their first connections.
 		err = d.sleepUntil(ctx, d.plan.SetupTime/3*time.Duration(d.HostIndex)/time.Duration(len(d.plan.Hosts)))
-	case RoleTracker, RoleMirror:
+	case RoleReplica, RoleTracker, RoleMirror:
 	}
 	if err != nil {
 		return err

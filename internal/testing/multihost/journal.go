@@ -39,10 +39,10 @@ type record struct {
 	// StartTime is recorded at each start of the driver, and Finished after its audit.
 	StartTime time.Time `json:",omitzero"`
 	Finished  bool      `json:",omitempty"`
-	// KnownHead is the number of a head that a peer has just learned.
-	KnownHead    uint64 `json:",omitempty"`
-	RetriedError string `json:",omitempty"`
-	Error        string `json:",omitempty"`
+	// Timeline accompanies the Upgrade of a storm.
+	Timeline     *timeline `json:",omitempty"`
+	RetriedError string    `json:",omitempty"`
+	Error        string    `json:",omitempty"`
 }
 
 func (r record) isStart() bool { return !r.StartTime.IsZero() }

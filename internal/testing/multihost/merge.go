@@ -1,6 +1,7 @@
 package multihost
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"math"
@@ -10,12 +11,14 @@ import (
 	"time"
 
 	"pkgswarm/internal/testing/bench"
+	"pkgswarm/internal/testing/checker"
 	"pkgswarm/internal/testing/workload"
 )
 
 // merger holds the results of all hosts. Its slices are indexed by host.
 type merger struct {
 	plan      *Plan
+	scenario  workload.Scenario
 	startTime time.Time
 	records   [][]record
 	series    [][]bench.HostSample
@@ -29,6 +32,9 @@ func Merge(plan *Plan, resultDirectory string) (*Summary, error) {
 	var err error
 	summary.HostErrors, err = m.readResults(resultDirectory)
 	if err != nil {
+		return nil, err
+	}
+	if m.scenario, err = workload.FindScenario("storm"); err != nil {
 		return nil, err
 	}
 	storms := plan.generateStorms()
@@ -105,30 +111,17 @@ func (m *merger) summarizeStorm(trace *workload.Trace) *StormSummary {
 			}
 		}
 	}
+	acknowledgement := m.findAcknowledgement(generation)
 	run := bench.ExternalRun{
 		Name: fmt.Sprintf("generation-%d", generation), Trace: trace, HasFaults: storm.Faults != "",
-		Epoch: m.startTime.Add(publishStart + plan.PublishTime), FirstSampleTime: m.startTime.Add(publishStart),
-		Origin: hostsByRole[RoleOrigin][0], Trackers: hostsByRole[RoleTracker], Mirrors: hostsByRole[RoleMirror],
-		Peers: hostsByRole[RolePeer],
+		Epoch: m.startTime.Add(acknowledgement.Time), FirstSampleTime: m.startTime.Add(publishStart),
+		Origin: hostsByRole[RoleOrigin][0], Replicas: hostsByRole[RoleReplica], Trackers: hostsByRole[RoleTracker],
+		Mirrors: hostsByRole[RoleMirror], Peers: hostsByRole[RolePeer], Targets: m.scenario.ComputeTargets(trace),
 	}
 	storm.Report, storm.RestartedWait = run.BuildReport(), bench.ComputeDistribution(restartedWaits)
-
-	acknowledgedHead := uint64(math.MaxUint64)
-	acknowledgement := m.findTime(plan.listHosts(RoleOrigin)[0], func(current record) bool {
-		isMatch := current.isAcknowledgement() && current.Event.ArchiveVersion == generation
-		if isMatch {
-			acknowledgedHead = current.Event.Generation
-		}
-		return isMatch
-	})
-	acknowledgement = min(acknowledgement, plan.computeAuditStart().Seconds())
-	storm.Report.PublishSeconds = acknowledgement - publishStart.Seconds()
-	var headDelays []bench.Seconds
-	for _, hostIndex := range plan.listHosts(RolePeer) {
-		knownTime := m.findTime(hostIndex, func(current record) bool { return current.KnownHead >= acknowledgedHead })
-		headDelays = append(headDelays, bench.Seconds(knownTime-acknowledgement))
-	}
-	storm.HeadDelay, storm.UpgraderBound = bench.ComputeDistribution(headDelays), computeUpgraderBound(*trace).Seconds()
+	storm.Report.PublishSeconds = (acknowledgement.Time - publishStart).Seconds()
+	storm.UpgraderBound = computeUpgraderBound(*trace).Seconds()
+	storm.Breakdown = computeBreakdown(m.listTimedUpgrades(trace, run.Peers, acknowledgement))
 	storm.addFaultCriteria(plan.hasPowerLoss(generation))
 	return storm
 }
@@ -147,12 +140,33 @@ func computeUpgraderBound(trace workload.Trace) time.Duration {
 	return trace.ComputeBound().Wait()
 }
 
-// findTime returns the second of a host's first record that isMatch accepts, or infinity.
-func (m *merger) findTime(hostIndex int, isMatch func(record) bool) float64 {
-	if recordIndex := slices.IndexFunc(m.records[hostIndex], isMatch); recordIndex >= 0 {
-		return m.records[hostIndex][recordIndex].Time.Seconds()
+// findAcknowledgement returns the first acknowledgement of generation, or one at the audit that no head reaches.
+func (m *merger) findAcknowledgement(generation int) record {
+	for _, current := range m.records[m.plan.listHosts(RoleOrigin)[0]] {
+		if current.isAcknowledgement() && current.Event.ArchiveVersion == generation {
+			return current
+		}
 	}
-	return math.Inf(1)
+	return record{Time: m.plan.computeAuditStart(), Event: &checker.Event{Generation: math.MaxUint64}}
+}
+
+// listTimedUpgrades returns the finished upgrades of the peers that did not restart. peers is indexed by machine.
+func (m *merger) listTimedUpgrades(
+	trace *workload.Trace, peers []bench.HostMeasurements, acknowledgement record,
+) (upgrades []*timedUpgrade) {
+	hostIndexes := m.plan.listHosts(RolePeer)
+	for _, upgrade := range trace.Upgrades {
+		hostIndex := hostIndexes[upgrade.MachineIndex]
+		for _, current := range m.records[hostIndex] {
+			if current.Generation == upgrade.Generation && current.Timeline != nil && current.Upgrade.Error == "" &&
+				!peers[upgrade.MachineIndex].HasRestarted {
+				timed := newTimedUpgrade(trace, upgrade, current, acknowledgement)
+				timed.machine = cmp.Or(m.plan.Hosts[hostIndex].Machine, m.plan.Hosts[hostIndex].Address)
+				upgrades = append(upgrades, timed)
+			}
+		}
+	}
+	return upgrades
 }
 
 // collectMeasurements returns a host's part of storm, and adds its retried errors to storm.

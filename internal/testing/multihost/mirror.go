@@ -50,9 +50,12 @@ func (d *driver) serveArchive(ctx context.Context) error {
 	return d.serveHTTP(ctx, servicePort, http.FileServer(http.Dir(d.formatArchiveDirectory())))
 }
 
-// serveMetadata answers "GET /TIME" with the metadata files that were modified at or after TIME.
+// serveMetadata answers "GET /TIME" with the metadata files that were modified at or after TIME,
+// and the requests of [driver.waitForAcknowledgement].
 func (d *driver) serveMetadata(ctx context.Context) error {
-	return d.serveHTTP(ctx, metadataPort, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	mux := http.NewServeMux()
+	mux.Handle("GET "+acknowledgementPath+"{generation}", d.acknowledgementTimes)
+	mux.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) {
 		since, err := strconv.ParseInt(filepath.Base(request.URL.Path), 10, 64)
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
@@ -68,7 +71,8 @@ func (d *driver) serveMetadata(ctx context.Context) error {
 			update.ArchiveVersion = acknowledgement.ArchiveVersion
 		}
 		_ = gob.NewEncoder(writer).Encode(update) // The mirror detects a truncated response.
-	}))
+	})
+	return d.serveHTTP(ctx, metadataPort, mux)
 }
 
 func readMetadata(archive fs.FS, since int64) (metadataUpdate, error) {
@@ -106,7 +110,10 @@ func (d *driver) runMirror(ctx context.Context) error {
 	for generation := 1; generation <= d.plan.computeFinalGeneration(); generation++ {
 		syncTime := d.plan.computePublishStart(generation)
 		if generation > d.plan.HistoryCount {
-			syncTime += d.plan.PublishTime + d.plan.MirrorSyncDelay
+			if syncTime, err = d.waitForAcknowledgement(ctx, generation); err != nil {
+				return err
+			}
+			syncTime += d.plan.MirrorSyncDelay
 		}
 		if generation > 1 {
 			if err := d.sleepUntil(ctx, syncTime); err != nil {
@@ -118,7 +125,7 @@ func (d *driver) runMirror(ctx context.Context) error {
 		}
 		var update metadataUpdate
 		if err := d.retryUntilAudit(ctx, func(ctx context.Context) error {
-			if update, err = d.fetchMetadata(ctx, since); err != nil {
+			if update, err = fetchFromOrigin[metadataUpdate](ctx, d, fmt.Sprintf("/%d", since)); err != nil {
 				return err
 			}
 			if update.ArchiveVersion < generation {
@@ -137,24 +144,25 @@ func (d *driver) runMirror(ctx context.Context) error {
 	return nil
 }
 
-func (d *driver) fetchMetadata(ctx context.Context, since int64) (update metadataUpdate, err error) {
+// fetchFromOrigin decodes the response of the origin's driver to a request for path.
+func fetchFromOrigin[Result any](ctx context.Context, d *driver, path string) (result Result, err error) {
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet,
-		fmt.Sprintf("http://%s/%d", d.plan.findOrigin().formatAddress(metadataPort), since), nil)
+		"http://"+d.plan.findOrigin().formatAddress(metadataPort)+path, nil)
 	if err != nil {
-		return update, err
+		return result, err
 	}
 	response, err := d.Host.NewHTTPClient().Do(request)
 	if err != nil {
-		return update, err
+		return result, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return update, testbed.StatusError{StatusCode: response.StatusCode}
+		return result, testbed.StatusError{StatusCode: response.StatusCode}
 	}
-	err = gob.NewDecoder(response.Body).Decode(&update)
-	return update, err
+	err = gob.NewDecoder(response.Body).Decode(&result)
+	return result, err
 }
 
 // writeFiles adds the update to archiveDirectory, the state last.

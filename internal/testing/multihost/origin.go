@@ -28,6 +28,7 @@ func (d *driver) runOrigin(ctx context.Context) (err error) {
 		if earlier.isAcknowledgement() {
 			resumedGeneration = earlier.Event.ArchiveVersion
 			d.acknowledgement.Store(earlier.Event)
+			d.acknowledgementTimes.setFirst(resumedGeneration, earlier.Time)
 		}
 	}
 	for generation := resumedGeneration + 1; generation <= d.plan.computeFinalGeneration(); generation++ {
@@ -68,7 +69,11 @@ func (d *driver) publishGeneration(ctx context.Context, publisher *testbed.Publi
 		if suspendsOrigin && event.Error == "" {
 			d.node.Pause()
 		}
+		acknowledgementTime := d.measureElapsed()
 		d.recordObservation(startTime, event)
+		if event.Error == "" {
+			d.acknowledgementTimes.setFirst(publisher.Generation, acknowledgementTime)
+		}
 	}
 	generation := publisher.Generation
 	var result testbed.PublishResult

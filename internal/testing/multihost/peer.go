@@ -15,11 +15,8 @@ import (
 	"pkgswarm/internal/testing/workload"
 )
 
-const (
-	headPollInterval = 20 * time.Millisecond
-	// maxRecordedErrorCount limits the failed attempts that are recorded for one upgrade.
-	maxRecordedErrorCount = 3
-)
+// maxRecordedErrorCount limits the failed attempts that are recorded for one upgrade.
+const maxRecordedErrorCount = 3
 
 // machine is the user of a peer.
 type machine struct {
@@ -60,20 +57,17 @@ func (d *driver) runPeer(ctx context.Context) (err error) {
 	return d.recordListing(ctx, d.hashStore())
 }
 
-// findUpgrade returns the machine's upgrade to generation, with a Start that counts from the start time.
+// findUpgrade returns the machine's upgrade to generation, with a Start that counts from the acknowledgement.
 func (m *machine) findUpgrade(generation int) (workload.Upgrade, bool) {
-	epoch := m.plan.computePublishStart(generation) + m.plan.PublishTime
 	if generation <= m.plan.HistoryCount {
 		initial := m.storms[0].Machines[m.machineIndex]
-		offset := time.Duration(workload.NewRandom(m.plan.Seed, "history", generation, m.machineIndex).Float64() *
-			float64(m.plan.StartWindow))
+		start := time.Duration(workload.NewRandom(m.plan.Seed, "history", generation, m.machineIndex).Float64() *
+			float64(m.plan.HistoryInterval/4))
 		files := m.archive.ListChangedFiles(initial.Installed, max(1, generation-1), generation)
-		return workload.Upgrade{Start: epoch + offset, Generation: generation, Files: files},
-			generation <= initial.Generation
+		return workload.Upgrade{Start: start, Generation: generation, Files: files}, generation <= initial.Generation
 	}
 	for _, upgrade := range m.storms[generation-m.plan.HistoryCount-1].Upgrades {
 		if upgrade.MachineIndex == m.machineIndex {
-			upgrade.Start += epoch
 			return upgrade, true
 		}
 	}
@@ -86,7 +80,14 @@ func (m *machine) runGeneration(ctx context.Context, generation int) error {
 	if !isUpgrading {
 		return m.user.SetHold(ctx, true)
 	}
-	if err := m.sleepUntil(ctx, m.plan.computePublishStart(generation)+m.plan.PublishTime); err != nil {
+	isTimed, finishTimeline := generation > m.plan.HistoryCount, func() *timeline { return nil }
+	if isTimed {
+		timelineContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		finishTimeline = m.startTimeline(timelineContext, m.plan.computePublishStart(generation))
+	}
+	acknowledgementTime, err := m.waitForAcknowledgement(ctx, generation)
+	if err != nil {
 		return err
 	}
 	if _, isCurrent := m.findUpgrade(max(1, generation-1)); !isCurrent {
@@ -94,6 +95,7 @@ func (m *machine) runGeneration(ctx context.Context, generation int) error {
 			return err
 		}
 	}
+	upgrade.Start += acknowledgementTime
 	if err := m.sleepUntil(ctx, upgrade.Start); err != nil {
 		return err
 	}
@@ -104,10 +106,10 @@ func (m *machine) runGeneration(ctx context.Context, generation int) error {
 	if result.Error != "" {
 		m.recordEvent(upgrade.Start, checker.Event{Kind: checker.KindUnfinishedUpgrade, Error: result.Error})
 	}
-	if generation <= m.plan.HistoryCount {
+	if !isTimed {
 		result.Files, result.DeliveryTimes = nil, nil
 	}
-	m.appendRecord(record{Generation: generation, Upgrade: result})
+	m.appendRecord(record{Generation: generation, Upgrade: result, Timeline: finishTimeline()})
 	return m.recordStatus(ctx, checker.KindStatus)
 }
 
@@ -152,28 +154,4 @@ func (m *machine) downloadFiles(ctx context.Context, upgrade workload.Upgrade, r
 		result.Files = append(result.Files, file)
 		result.DeliveryTimes = append(result.DeliveryTimes, m.measureElapsed()-upgrade.Start)
 	})
-}
-
-// watchHeads records when the peer first knows each head. It polls from each timed publish until it learns a head.
-func (d *driver) watchHeads(ctx context.Context) error {
-	var knownHead uint64
-	for generation := d.plan.HistoryCount + 1; generation <= d.plan.computeFinalGeneration(); generation++ {
-		pollTime := d.plan.computePublishStart(generation)
-		for hasLearnedHead := false; !hasLearnedHead && pollTime < d.plan.computeAuditStart(); {
-			if err := d.sleepUntil(ctx, pollTime); err != nil {
-				return err
-			}
-			status, err := d.fetchStatus(ctx)
-			if err != nil {
-				return err
-			}
-			if status.LatestGeneration > knownHead {
-				// The first result may be a head from before the publish.
-				hasLearnedHead, knownHead = knownHead != 0, status.LatestGeneration
-				d.appendRecord(record{KnownHead: knownHead})
-			}
-			pollTime = d.measureElapsed() + headPollInterval
-		}
-	}
-	return nil
 }

@@ -25,6 +25,7 @@ type Role string
 // The roles of hosts.
 const (
 	RoleOrigin  Role = "origin"
+	RoleReplica Role = "replica"
 	RoleTracker Role = "tracker"
 	RoleMirror  Role = "mirror"
 	RolePeer    Role = "peer"
@@ -32,15 +33,17 @@ const (
 
 const (
 	// formatVersion is the version of the plan, the journal and the result files.
-	formatVersion = 1
+	formatVersion = 2
 	planFileName  = "plan.json"
 	// initDirectoryName holds the output of "pkgswarm init" in a plan directory.
 	initDirectoryName = "init"
 
 	gatewayAddress = "127.0.0.1:9977"
 	servicePort    = 9978
-	// metadataPort is where mirrors get the metadata that a publish adds to the archive.
+	// metadataPort is where hosts get the time of an acknowledgement, and mirrors the metadata of a publish.
 	metadataPort = 9979
+	// shapingLeadTime separates the shaping of the links from the first timed publish.
+	shapingLeadTime = 3 * time.Second
 )
 
 // HostSpec describes one host: a machine, or a network namespace on one.
@@ -74,8 +77,8 @@ type Plan struct {
 	// StormCount timed generations are published Interval apart.
 	StormCount int
 	Interval   time.Duration
-	// PublishTime separates the start of a timed publish from the first possible upgrade.
-	PublishTime, StartWindow, MirrorSyncDelay time.Duration
+	// StartWindow and MirrorSyncDelay count from the acknowledgement of a timed publish.
+	StartWindow, MirrorSyncDelay time.Duration
 	// AuditTime is how long the daemons keep running after the last interval.
 	AuditTime time.Duration
 	// PowerLossStorm and PartitionStorm are the storms, from 1, in which the operator injects faults. Zero is none.
@@ -88,10 +91,10 @@ func NewPlan() Plan {
 	return Plan{
 		FormatVersion: formatVersion, Seed: 1, PackageCount: reference.Archive.PackageCount,
 		ArchiveSize: reference.Archive.TotalSize,
-		SetupTime:   time.Minute, HistoryCount: reference.HistoryGenerationCount, HistoryInterval: 15 * time.Second,
-		SettleTime: 50 * time.Second,
+		SetupTime:   time.Minute, HistoryCount: reference.HistoryGenerationCount, HistoryInterval: 8 * time.Second,
+		SettleTime: 25 * time.Second,
 		StormCount: 5, Interval: 2 * time.Minute, AuditTime: 10 * time.Second,
-		PublishTime: 2 * time.Second, StartWindow: reference.StartWindow,
+		StartWindow:     reference.StartWindow,
 		MirrorSyncDelay: reference.Servers.MirrorSyncDelay,
 	}
 }
@@ -118,7 +121,7 @@ func ParseHosts(text string) (hosts []HostSpec, err error) {
 
 func (p *Plan) validate() error {
 	for hostIndex, host := range p.Hosts {
-		if !slices.Contains([]Role{RoleOrigin, RoleTracker, RoleMirror, RolePeer}, host.Role) {
+		if !slices.Contains([]Role{RoleOrigin, RoleReplica, RoleTracker, RoleMirror, RolePeer}, host.Role) {
 			return fmt.Errorf("host %d has the unknown role %q", hostIndex, host.Role)
 		}
 		if !host.Address.Is4() || slices.ContainsFunc(p.Hosts[:hostIndex], func(other HostSpec) bool {
@@ -223,12 +226,19 @@ func (p *Plan) FormatSchedule() string {
 	var text strings.Builder
 	for stormIndex, trace := range p.generateStorms() {
 		generation, bound := trace.Publishes[0].Generation, trace.ComputeBound()
-		fmt.Fprintf(&text, "second %.0f: storm %d, generation %d, %d upgrades, bound %.1f s (holder-aware %.1f s) %s\n",
+		fmt.Fprintf(&text, "second %.0f: storm %d, generation %d, %d upgrades, %.0f new MB, bound %.1f s, "+
+			"wire time %.1f s %s\n",
 			p.computePublishStart(generation).Seconds(),
-			stormIndex+1, generation, len(trace.Upgrades), bound.Wait().Seconds(), bound.HolderAwareWait().Seconds(),
-			p.describeFaults(generation))
+			stormIndex+1, generation, len(trace.Upgrades), float64(sumPublishedBytes(trace))/1e6,
+			bound.Wait().Seconds(), trace.ComputeWireTime().Seconds(), p.describeFaults(generation))
 	}
 	return text.String() + fmt.Sprintf("second %.0f: end\n", (p.computeAuditStart()+p.AuditTime).Seconds())
+}
+
+// sumPublishedBytes returns the size of the packages that the publish of trace adds.
+func sumPublishedBytes(trace *workload.Trace) int64 {
+	archive, generation := trace.Archive, trace.Publishes[0].Generation
+	return workload.SumSizes(archive.ListChangedFiles(archive.ListPackageIndexes(), generation-1, generation))
 }
 
 // Prepare creates a swarm with binary, and writes it and the plan to planDirectory.
@@ -243,8 +253,8 @@ func (p *Plan) Prepare(ctx context.Context, binary, planDirectory string) error 
 		switch host.Role {
 		case RoleOrigin, RoleMirror:
 			arguments = append(arguments, "--"+string(host.Role), "http://"+host.formatAddress(servicePort))
-		case RoleTracker:
-			arguments = append(arguments, "--tracker", host.formatAddress(servicePort))
+		case RoleReplica, RoleTracker:
+			arguments = append(arguments, "--"+string(host.Role), host.formatAddress(servicePort))
 		case RolePeer:
 		}
 	}

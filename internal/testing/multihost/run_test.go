@@ -48,9 +48,11 @@ func runSmallPlan(t *testing.T) (plan Plan, resultDirectory string) {
 	plan.SettleTime = 4 * time.Second
 	plan.Interval = 20 * time.Second
 	plan.AuditTime = time.Second
-	plan.PublishTime, plan.StartWindow, plan.MirrorSyncDelay = time.Second, time.Second, 4*time.Second
+	plan.StartWindow, plan.MirrorSyncDelay = time.Second, 4*time.Second
 	var hosts []*testbed.Host
-	for _, role := range []Role{RoleOrigin, RoleTracker, RoleMirror, RolePeer, RolePeer, RolePeer, RolePeer} {
+	for _, role := range []Role{
+		RoleOrigin, RoleReplica, RoleTracker, RoleMirror, RolePeer, RolePeer, RolePeer, RolePeer,
+	} {
 		host, err := network.Router.AddHost()
 		if err != nil {
 			t.Fatal(err)
@@ -139,8 +141,12 @@ func TestRunResumesAfterARestartAndReportsOnlyTheLostFiles(t *testing.T) {
 				storm.Generation, report.CompulsoryBytes, report.FormatSummary())
 		}
 	}
-	expected, actual := map[Role]int{RoleOrigin: 1, RoleTracker: 1, RolePeer: 4}, summary.Storms[1].RestartCounts
-	if !maps.Equal(expected, actual) {
+	if first := summary.Storms[0]; first.Breakdown.UpgradeCount != 4 || first.Report.ServerBytes.ReplicaCopies == 0 {
+		t.Errorf("expected the timelines of 4 upgrades and copies to the replica, actual %+v and %+v",
+			first.Breakdown, first.Report.ServerBytes)
+	}
+	expected := map[Role]int{RoleOrigin: 1, RoleReplica: 1, RoleTracker: 1, RolePeer: 4}
+	if actual := summary.Storms[1].RestartCounts; !maps.Equal(expected, actual) {
 		t.Errorf("expected the restarts %v, actual %v", expected, actual)
 	}
 

@@ -15,7 +15,7 @@ const daemonSampleInterval = 10 * time.Second
 
 // collectSamples records, for each second of the storms, the counters since this process started.
 func (d *driver) collectSamples(ctx context.Context) error {
-	initial, err := d.readKernelCounters()
+	initial, err := d.readKernelCounters(ctx)
 	if err != nil {
 		return err
 	}
@@ -25,7 +25,7 @@ func (d *driver) collectSamples(ctx context.Context) error {
 		if err := d.sleepUntil(ctx, sampleTime); err != nil {
 			return err
 		}
-		sample, err := d.readKernelCounters()
+		sample, err := d.readKernelCounters(ctx)
 		if err == nil && d.node != nil && (sampleTime-firstTime)%d.plan.Interval%daemonSampleInterval == 0 {
 			sample.Usage, err = d.node.Process().ReadUsage()
 			if d.spec.Role == RolePeer {
@@ -40,11 +40,14 @@ func (d *driver) collectSamples(ctx context.Context) error {
 	return nil
 }
 
-func (d *driver) readKernelCounters() (sample bench.HostSample, err error) {
-	var cpuError error
+func (d *driver) readKernelCounters(ctx context.Context) (sample bench.HostSample, err error) {
+	var cpuError, copyError error
 	sample.Link, err = d.link.ReadCounters()
 	sample.BusyCPUSeconds, sample.TotalCPUSeconds, cpuError = bench.ReadHostCPU()
-	return sample, errors.Join(err, cpuError)
+	if len(d.link.CountedReceivers) > 0 {
+		sample.CopyBytes, copyError = d.Host.ReadCountedBytes(ctx)
+	}
+	return sample, errors.Join(err, cpuError, copyError)
 }
 
 // addSamples adds factor times the cumulative counters of offset to sample.
@@ -55,6 +58,7 @@ func addSamples(sample, offset bench.HostSample, factor int64) bench.HostSample 
 	}
 	sample.Link.SentBytes += factor * offset.Link.SentBytes
 	sample.Link.ReceivedBytes += factor * offset.Link.ReceivedBytes
+	sample.CopyBytes += factor * offset.CopyBytes
 	sample.BusyCPUSeconds = addSeconds(sample.BusyCPUSeconds, offset.BusyCPUSeconds)
 	sample.TotalCPUSeconds = addSeconds(sample.TotalCPUSeconds, offset.TotalCPUSeconds)
 	sample.Usage.CPUTime += time.Duration(factor) * offset.Usage.CPUTime

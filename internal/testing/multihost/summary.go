@@ -35,10 +35,9 @@ type StormSummary struct {
 	Faults     string        `json:"faults,omitempty"`
 	Report     *bench.Report `json:"-"`
 	// UpgraderBound is the bound without the uplinks of the machines that skip the storm.
-	UpgraderBound float64 `json:"upgrader_bound_seconds"`
-	// HeadDelay is the time from the acknowledgement until a peer knows the head.
-	HeadDelay     bench.Distribution `json:"head_delay_seconds"`
-	RestartCounts map[Role]int       `json:"restart_counts"`
+	UpgraderBound float64      `json:"upgrader_bound_seconds"`
+	Breakdown     *Breakdown   `json:"breakdown"`
+	RestartCounts map[Role]int `json:"restart_counts"`
 	// RestartedWait describes the peers that restarted, including their outage.
 	RestartedWait bench.Distribution `json:"restarted_wait_seconds"`
 	// RetriedErrors holds the first failed attempts of each upgrade.
@@ -58,6 +57,9 @@ func (s *Summary) FormatTables() string {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	s.writeWaits(table)
 	s.writeUsage(table)
+	for _, storm := range s.Storms {
+		storm.writeBreakdown(table)
+	}
 	table.Flush()
 	text.WriteString("\n")
 	for _, storm := range s.Storms {
@@ -82,16 +84,16 @@ func (s *Summary) FormatTables() string {
 
 func (s *Summary) writeWaits(table io.Writer) {
 	fmt.Fprintln(table,
-		"generation\tfaults\tupgrades\tfailed\tp50 s\tp99 s\tmax s\tbound s\tupgrader bound s\tserver MB\t/ "+
-			"compulsory\tpublish s\thead p99 s")
+		"generation\tfaults\tupgrades\tfailed\tp50 s\tp99 s\tmax s\tbound s\tupgrader bound s\twire time s\t"+
+			"server MB\t/ compulsory\toffload")
 	for _, storm := range s.Storms {
 		report, all := storm.Report, storm.Report.Groups[0]
 		serverBytes := float64(report.ServerBytes.Total)
-		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.2f\t%.2f\t%.2f\n",
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.2f\t%.1f%%\n",
 			storm.Generation, cmp.Or(storm.Faults, "none"),
 			all.UpgradeCount, all.FailureCount, all.Wait.P50, all.Wait.P99, all.Wait.Max, report.Bound.Wait,
-			storm.UpgraderBound,
-			serverBytes/1e6, serverBytes/float64(report.CompulsoryBytes), report.PublishSeconds, storm.HeadDelay.P99)
+			storm.UpgraderBound, report.WireSeconds, serverBytes/1e6, serverBytes/float64(report.CompulsoryBytes),
+			100*(1-serverBytes/float64(report.DemandBytes)))
 	}
 }
 
@@ -110,6 +112,46 @@ func (s *Summary) writeUsage(table io.Writer) {
 		}
 		fmt.Fprintf(table, "\t%.0f%%\n", 100*storm.Report.PeakHostCPU)
 	}
+}
+
+func (s *StormSummary) writeBreakdown(table io.Writer) {
+	fmt.Fprintf(table, "\nGeneration %d: the publish took %.2f s\n", s.Generation, s.Report.PublishSeconds)
+	writeDistributions := func(title string, rows []NamedDistribution) {
+		fmt.Fprintf(table, "%s\tp50\tp90\tp99\tmax\n", title)
+		for _, row := range rows {
+			fmt.Fprintf(table, "  %s\t%.2f\t%.2f\t%.2f\t%.2f\n", row.Name, row.P50, row.P90, row.P99, row.Max)
+		}
+	}
+	writeDistributions("Seconds after the acknowledgement", s.Breakdown.Phases)
+	writeDistributions("Seconds of one request", s.Breakdown.Requests)
+	writeRow := func(title string, formatCell func(Usage) string) {
+		fmt.Fprint(table, title)
+		for _, usage := range s.Breakdown.Usages {
+			fmt.Fprint(table, "\t", formatCell(usage))
+		}
+		fmt.Fprintln(table)
+	}
+	writeShares := func(title string, selectSeconds func(Usage) float64) {
+		writeRow("  "+title, func(u Usage) string {
+			return fmt.Sprintf("%.2f (%.1f%%)", selectSeconds(u), 100*selectSeconds(u)/u.Seconds)
+		})
+	}
+	writeRow("Mean seconds of an upgrade", func(u Usage) string { return u.Name })
+	writeShares("in all", func(u Usage) float64 { return u.Seconds })
+	for _, current := range allStates {
+		writeShares("waiting for "+string(current), func(u Usage) float64 { return u.SecondsByState[current] })
+	}
+	writeShares("meanwhile computing", func(u Usage) float64 { return u.RunSeconds })
+	writeShares("meanwhile in the run queue", func(u Usage) float64 { return u.RunQueueSeconds })
+	writeShares("meanwhile on disk", func(u Usage) float64 { return u.DiskSeconds })
+	writeShares("meanwhile sending", func(u Usage) float64 { return u.SendSeconds })
+	writeShares("meanwhile receiving", func(u Usage) float64 { return u.ReceiveSeconds })
+	writeRow("Mean start, s; mean MB", func(u Usage) string {
+		return fmt.Sprintf("%.1f; %.1f", u.MeanStartSeconds, u.MeanBytes/1e6)
+	})
+	writeRow("Lagging; most on one machine", func(u Usage) string {
+		return fmt.Sprintf("%.0f%%; %.0f%%", 100*u.LaggingFraction, 100*u.TopMachineFraction)
+	})
 }
 
 func writeList[Item any](text io.Writer, title string, items []Item) {

@@ -10,10 +10,14 @@ const ethernetHeaderSize = 14
 
 // StartCountingTo makes the host count the frames that it sends to receivers. It may be called once.
 func (h *Host) StartCountingTo(ctx context.Context, receivers ...*Host) error {
-	return h.ApplyFirewall(ctx, fmt.Sprintf(`table ip counting {
+	return h.ApplyFirewall(ctx, formatCountingScript(receivers))
+}
+
+func formatCountingScript(receivers []*Host) string {
+	return fmt.Sprintf(`table ip counting {
 		counter sent {}
 		chain output { type filter hook output priority 0; ip daddr %s counter name sent; }
-	}`, formatAddressSet(receivers)))
+	}`, formatAddressSet(receivers))
 }
 
 // ReadCountedBytes returns the size of the frames since [Host.StartCountingTo].

@@ -31,6 +31,8 @@ type AccessLink struct {
 	// ExemptPort, if set, is a TCP port whose outbound traffic is neither shaped nor
 	// counted. The uplink queue is then invisible to the machine's TCP, like a router's.
 	ExemptPort int
+	// CountedReceivers, if set, are the hosts whose frames [Host.ReadCountedBytes] returns.
+	CountedReceivers []*Host
 }
 
 // NewNode returns a stopped daemon of role outside any [Cluster]. The caller sets its other fields.
@@ -65,12 +67,11 @@ func (l *AccessLink) Apply(ctx context.Context) error {
 	if err := l.runScript(ctx, script, "tc", "-batch"); err != nil {
 		return err
 	}
-	for device, rate := range map[string]workload.Rate{
-		l.uplinkDevice(): l.Class.Uplink, ingressDevice: l.Class.Downlink,
-	} {
-		if err := l.useDevice(device, func(handle *netlink.Handle, link netlink.Link) error {
-			return shapeLink(handle, link, rate, l.QueueDelay)
-		}); err != nil {
+	if err := l.Shape(ctx, l.Class.Uplink, l.Class.Downlink); err != nil {
+		return err
+	}
+	if len(l.CountedReceivers) > 0 {
+		if err := l.runScript(ctx, formatCountingScript(l.CountedReceivers), "nft", "--file"); err != nil {
 			return err
 		}
 	}
@@ -82,6 +83,22 @@ func (l *AccessLink) Apply(ctx context.Context) error {
 	}`, l.Interface, l.FilteredPort), "nft", "--file")
 }
 
+// Shape sets the rates of an applied link. A zero rate leaves that direction unchanged.
+func (l *AccessLink) Shape(ctx context.Context, uplink, downlink workload.Rate) error {
+	for device, rate := range map[string]workload.Rate{l.uplinkDevice(): uplink, ingressDevice: downlink} {
+		if err := l.useDevice(device, func(handle *netlink.Handle, link netlink.Link) error {
+			return shapeLink(handle, link, rate, l.QueueDelay)
+		}); err != nil {
+			return err
+		}
+	}
+	if uplink == 0 {
+		return nil
+	}
+	// TCP reads the segment limit of the interface, and an open connection does so only with a new route.
+	return l.runScript(ctx, fmt.Sprintf("link set %s gso_max_segs 1\nroute flush cache\n", l.Interface), "ip", "-batch")
+}
+
 // Remove deletes the queueing disciplines, devices and rules of [AccessLink.Apply]. Any of them may be absent.
 func (l *AccessLink) Remove(ctx context.Context) {
 	_ = l.runScript(ctx, fmt.Sprintf("qdisc del dev %[1]s clsact\nqdisc del dev %[1]s root\n", l.Interface), "tc",
@@ -89,6 +106,7 @@ func (l *AccessLink) Remove(ctx context.Context) {
 	_ = l.runScript(ctx, fmt.Sprintf("link del %s\nlink del %s\n", ingressDevice, egressDevice), "ip",
 		"-force", "-batch")
 	_ = l.runScript(ctx, "delete table inet pkgswarm-bench", "nft", "--file")
+	_ = l.runScript(ctx, "delete table ip counting", "nft", "--file")
 }
 
 func (l *AccessLink) uplinkDevice() string {
