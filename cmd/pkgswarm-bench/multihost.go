@@ -65,6 +65,8 @@ func newPrepareCommand() *cobra.Command {
 		"`NUMBER`, from 1, of the storm in which you cut power; the origin is suspended at its acknowledgement")
 	flags.IntVar(&plan.PartitionStorm, "partition-storm", 0,
 		"`NUMBER`, from 1, of the storm in which you partition the network")
+	flags.BoolVar(&plan.EndsWithPrefetch, "end-with-prefetch", false,
+		"let every peer prefetch the last storm's packages, without a client")
 	return command
 }
 

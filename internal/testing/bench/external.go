@@ -21,7 +21,7 @@ type HostSample struct {
 	BusyCPUSeconds, TotalCPUSeconds float64
 	Usage                           testbed.Usage `json:",omitzero"`
 	Reported                        ByteCounters  `json:",omitempty"`
-	// CopyBytes is what the origin or a replica has sent to the others of them.
+	// CopyBytes is what the origin or a replica has received from the others of them.
 	CopyBytes int64 `json:",omitempty"`
 }
 

@@ -18,6 +18,13 @@ const statusTimeout = 5 * time.Second
 type daemonStatus struct {
 	testbed.Status
 	LatestGeneration uint64 `json:"latest_generation"`
+	DownloadCount    int    `json:"download_count"`
+	BytesRelayed     int64  `json:"bytes_relayed"`
+}
+
+// sumPieceBytes returns the verified bytes of the peer's own downloads.
+func (s daemonStatus) sumPieceBytes() int64 {
+	return s.BytesFromPeers + s.BytesFromMirrors + s.BytesFromOrigin
 }
 
 func (d *driver) fetchStatus(ctx context.Context) (daemonStatus, error) {
@@ -69,16 +76,22 @@ func (d *driver) recordListing(ctx context.Context, intactHashes map[string]bool
 		return err
 	}
 	start := d.measureElapsed()
-	var files []checker.ListedFile
-	err := control.CallStream(ctx, d.StateDirectory, peer.ListMethod, control.Empty{},
-		func(file checker.ListedFile) error {
-			file.Complete = file.Complete && intactHashes[file.SHA256]
-			files = append(files, file)
-			return nil
-		})
+	files, err := d.listFiles(ctx)
 	if err != nil {
 		return err
 	}
+	for fileIndex, file := range files {
+		files[fileIndex].Complete = file.Complete && intactHashes[file.SHA256]
+	}
 	d.appendRecord(record{Listing: compressListing(start, files)})
 	return nil
+}
+
+func (d *driver) listFiles(ctx context.Context) (files []checker.ListedFile, err error) {
+	err = control.CallStream(ctx, d.StateDirectory, peer.ListMethod, control.Empty{},
+		func(file checker.ListedFile) error {
+			files = append(files, file)
+			return nil
+		})
+	return files, err
 }

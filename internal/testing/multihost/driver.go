@@ -151,6 +151,8 @@ func (d *driver) newNode() *testbed.Node {
 		node.Flags, node.GatewayAddress = append([]string{swarmFlag}, d.PeerFlags...), gatewayAddress
 		if d.spec.Role == RoleReplica {
 			node.Flags = append(node.Flags, "--prefetch=all", keyFlag)
+		} else if d.plan.EndsWithPrefetch {
+			node.Flags = append(node.Flags, "--prefetch=installed", "--dpkg-status="+d.formatDpkgStatusPath())
 		}
 		// Without the machine's system bus, its battery and metered connections do not affect the peer.
 		node.Environment = []string{"DBUS_SYSTEM_BUS_ADDRESS=unix:path=" + filepath.Join(d.WorkDirectory, "bus")}
@@ -175,7 +177,8 @@ func (d *driver) startDaemon(ctx context.Context) error {
 		err = d.copyOriginState(ctx)
 	case RolePeer:
 		// Peers start after the servers, and spread their first connections.
-		err = d.sleepUntil(ctx, d.plan.SetupTime/3*time.Duration(d.HostIndex)/time.Duration(len(d.plan.Hosts)))
+		startTime := d.plan.SetupTime / 3 * time.Duration(d.HostIndex) / time.Duration(len(d.plan.Hosts))
+		err = errors.Join(d.writeDpkgStatus(nil), d.sleepUntil(ctx, startTime))
 	case RoleReplica, RoleTracker, RoleMirror:
 	}
 	if err != nil {

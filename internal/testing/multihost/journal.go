@@ -39,6 +39,8 @@ type record struct {
 	// StartTime is recorded at each start of the driver, and Finished after its audit.
 	StartTime time.Time `json:",omitzero"`
 	Finished  bool      `json:",omitempty"`
+	// WrittenGeneration is the generation that the origin's archive has from now on.
+	WrittenGeneration int `json:",omitempty"`
 	// Timeline accompanies the Upgrade of a storm.
 	Timeline     *timeline `json:",omitempty"`
 	RetriedError string    `json:",omitempty"`

@@ -35,7 +35,7 @@ func (d *driver) newAccessLink() *testbed.AccessLink {
 	storesEveryFile := func(host HostSpec) bool { return host.Role == RoleOrigin || host.Role == RoleReplica }
 	for _, host := range d.plan.Hosts {
 		if storesEveryFile(d.spec) && storesEveryFile(host) && host != d.spec {
-			link.CountedReceivers = append(link.CountedReceivers, &testbed.Host{Address: host.Address})
+			link.CountedSenders = append(link.CountedSenders, &testbed.Host{Address: host.Address})
 		}
 	}
 	return link

@@ -18,7 +18,6 @@ import (
 // merger holds the results of all hosts. Its slices are indexed by host.
 type merger struct {
 	plan      *Plan
-	scenario  workload.Scenario
 	startTime time.Time
 	records   [][]record
 	series    [][]bench.HostSample
@@ -34,12 +33,17 @@ func Merge(plan *Plan, resultDirectory string) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	if m.scenario, err = workload.FindScenario("storm"); err != nil {
-		return nil, err
-	}
 	storms := plan.generateStorms()
 	for _, trace := range storms {
-		summary.Storms = append(summary.Storms, m.summarizeStorm(trace))
+		scenarioName := "storm"
+		if trace.HasPrefetch {
+			scenarioName = "prefetch-storm"
+		}
+		scenario, err := workload.FindScenario(scenarioName)
+		if err != nil {
+			return nil, err
+		}
+		summary.Storms = append(summary.Storms, m.summarizeStorm(trace, scenario.ComputeTargets(trace)))
 	}
 	reference, err := buildReference(storms[0].Archive)
 	if err != nil {
@@ -93,7 +97,7 @@ func (m *merger) readResults(resultDirectory string) (hostErrors []string, err e
 	return hostErrors, nil
 }
 
-func (m *merger) summarizeStorm(trace *workload.Trace) *StormSummary {
+func (m *merger) summarizeStorm(trace *workload.Trace, targets workload.Targets) *StormSummary {
 	plan, generation := m.plan, trace.Publishes[0].Generation
 	publishStart := plan.computePublishStart(generation)
 	storm := &StormSummary{
@@ -116,7 +120,7 @@ func (m *merger) summarizeStorm(trace *workload.Trace) *StormSummary {
 		Name: fmt.Sprintf("generation-%d", generation), Trace: trace, HasFaults: storm.Faults != "",
 		Epoch: m.startTime.Add(acknowledgement.Time), FirstSampleTime: m.startTime.Add(publishStart),
 		Origin: hostsByRole[RoleOrigin][0], Replicas: hostsByRole[RoleReplica], Trackers: hostsByRole[RoleTracker],
-		Mirrors: hostsByRole[RoleMirror], Peers: hostsByRole[RolePeer], Targets: m.scenario.ComputeTargets(trace),
+		Mirrors: hostsByRole[RoleMirror], Peers: hostsByRole[RolePeer], Targets: targets,
 	}
 	storm.Report, storm.RestartedWait = run.BuildReport(), bench.ComputeDistribution(restartedWaits)
 	storm.Report.PublishSeconds = (acknowledgement.Time - publishStart).Seconds()

@@ -21,8 +21,12 @@ import (
 	"pkgswarm/internal/testing/workload"
 )
 
-// metadataTimeout limits one transfer of metadata, which a partition can stall.
-const metadataTimeout = 20 * time.Second
+const (
+	// metadataTimeout limits one transfer of metadata, which a partition can stall.
+	metadataTimeout = 20 * time.Second
+	// minSyncTime is how long before the audit a mirror starts its last synchronization.
+	minSyncTime = 5 * time.Second
+)
 
 // metadataUpdate holds the files that publishes have added to the archive. A mirror
 // generates everything else from the seed, in place of a transfer with rsync.
@@ -113,7 +117,9 @@ func (d *driver) runMirror(ctx context.Context) error {
 			if syncTime, err = d.waitForAcknowledgement(ctx, generation); err != nil {
 				return err
 			}
-			syncTime += d.plan.MirrorSyncDelay
+			if syncTime += d.plan.MirrorSyncDelay; syncTime+minSyncTime > d.plan.computeAuditStart() {
+				return nil
+			}
 		}
 		if generation > 1 {
 			if err := d.sleepUntil(ctx, syncTime); err != nil {

@@ -23,8 +23,9 @@ func (d *driver) copyOriginState(ctx context.Context) error {
 
 func (d *driver) runOrigin(ctx context.Context) (err error) {
 	publisher := d.node.NewPublisher(d.archive, d.formatArchiveDirectory())
-	var resumedGeneration int
+	var resumedGeneration, writtenGeneration int
 	for _, earlier := range d.earlierRecords {
+		writtenGeneration = max(writtenGeneration, earlier.WrittenGeneration)
 		if earlier.isAcknowledgement() {
 			resumedGeneration = earlier.Event.ArchiveVersion
 			d.acknowledgement.Store(earlier.Event)
@@ -37,19 +38,16 @@ func (d *driver) runOrigin(ctx context.Context) (err error) {
 		if err := d.sleepUntil(ctx, publishStart-d.plan.Interval*2/5); err != nil {
 			return err
 		}
-		if resumedGeneration > 0 && generation == resumedGeneration+1 {
-			publisher.Generation = resumedGeneration
-			publisher.Writer, err = workload.ResumeWriter(d.archive, publisher.Directory, resumedGeneration)
-			if err != nil {
-				return err
-			}
-			// The origin must acknowledge the unchanged archive with the same generation as before.
-			if err := d.publishGeneration(ctx, publisher, false); err != nil {
+		if writtenGeneration > 0 && generation == resumedGeneration+1 {
+			if err := d.resumeArchive(ctx, publisher, writtenGeneration); err != nil {
 				return err
 			}
 		}
-		if err := publisher.WriteGeneration(generation); err != nil {
-			return err
+		if generation > writtenGeneration {
+			if err := publisher.WriteGeneration(generation); err != nil {
+				return err
+			}
+			d.appendRecord(record{WrittenGeneration: generation})
 		}
 		if err := d.sleepUntil(ctx, publishStart); err != nil {
 			return err
@@ -59,6 +57,17 @@ func (d *driver) runOrigin(ctx context.Context) (err error) {
 		}
 	}
 	return d.recordFinalStatus(ctx)
+}
+
+// resumeArchive continues with an archive that has writtenGeneration. If the origin had
+// acknowledged that before its restart, it must do so again with the same generation.
+func (d *driver) resumeArchive(ctx context.Context, publisher *testbed.Publisher, writtenGeneration int) (err error) {
+	publisher.Generation = writtenGeneration
+	publisher.Writer, err = workload.ResumeWriter(d.archive, publisher.Directory, writtenGeneration)
+	if last := d.acknowledgement.Load(); err != nil || last == nil || last.ArchiveVersion != writtenGeneration {
+		return err
+	}
+	return d.publishGeneration(ctx, publisher, false)
 }
 
 // publishGeneration publishes until the origin acknowledges. With suspendsOrigin, it

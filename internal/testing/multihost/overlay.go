@@ -50,7 +50,9 @@ func (p *Plan) CreateNamespaces(ctx context.Context, machine *testbed.Host) (hos
 			ip -netns $host address add %s dev $interface
 			ip -netns $host route add default dev $interface
 		`, FormatNamespaceName(host.Address), hostIndex, deriveHardwareAddress(host.Address), host.Address)
-		fmt.Fprintf(&routerCommands, "link set veth%d arp off addrgenmode none up\nroute add %s dev veth%[1]d\n",
+		// The segment limit splits what the overlay has merged, so that the host counts every frame's headers.
+		fmt.Fprintf(&routerCommands,
+			"link set veth%d arp off addrgenmode none gso_max_segs 1 up\nroute add %s dev veth%[1]d\n",
 			hostIndex, host.Address)
 		fmt.Fprintf(&linkQueries, "ip -netns $router link show dev veth%d\nip -netns %s link show dev $interface\n",
 			hostIndex, FormatNamespaceName(host.Address))

@@ -33,7 +33,8 @@ func (d *driver) runPeer(ctx context.Context) (err error) {
 	if workload.NewRandom(d.plan.Seed, "apt").Perm(len(d.storms[0].Machines))[m.machineIndex] < d.plan.AptCount {
 		// apt's files belong on the work directory's file system, not beside the daemon's.
 		owner := testbed.Node{
-			Host: d.Host, GatewayAddress: gatewayAddress, StateDirectory: filepath.Join(d.WorkDirectory, d.name),
+			Host: d.Host, Binary: d.Binary, GatewayAddress: gatewayAddress,
+			StateDirectory: filepath.Join(d.WorkDirectory, d.name),
 		}
 		m.aptRoot, err = owner.NewAptRoot(d.archive.ExportKeyring())
 		if err != nil {
@@ -75,7 +76,7 @@ func (m *machine) findUpgrade(generation int) (workload.Upgrade, bool) {
 }
 
 // runGeneration upgrades to generation, or holds the daemon back if the machine skips it.
-func (m *machine) runGeneration(ctx context.Context, generation int) error {
+func (m *machine) runGeneration(ctx context.Context, generation int) (err error) {
 	upgrade, isUpgrading := m.findUpgrade(generation)
 	if !isUpgrading {
 		return m.user.SetHold(ctx, true)
@@ -85,6 +86,12 @@ func (m *machine) runGeneration(ctx context.Context, generation int) error {
 		timelineContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		finishTimeline = m.startTimeline(timelineContext, m.plan.computePublishStart(generation))
+	}
+	var previous daemonStatus
+	if upgrade.HasNoClient {
+		if previous, err = m.enablePrefetch(ctx); err != nil {
+			return err
+		}
 	}
 	acknowledgementTime, err := m.waitForAcknowledgement(ctx, generation)
 	if err != nil {
@@ -99,7 +106,12 @@ func (m *machine) runGeneration(ctx context.Context, generation int) error {
 	if err := m.sleepUntil(ctx, upgrade.Start); err != nil {
 		return err
 	}
-	result := m.runUpgrade(ctx, upgrade)
+	var result *bench.HostUpgrade
+	if upgrade.HasNoClient {
+		result = m.waitForPrefetch(ctx, upgrade, previous)
+	} else {
+		result = m.runUpgrade(ctx, upgrade)
+	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

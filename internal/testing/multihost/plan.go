@@ -83,6 +83,8 @@ type Plan struct {
 	AuditTime time.Duration
 	// PowerLossStorm and PartitionStorm are the storms, from 1, in which the operator injects faults. Zero is none.
 	PowerLossStorm, PartitionStorm int
+	// EndsWithPrefetch replaces the clients of the last storm with the prefetch of every peer.
+	EndsWithPrefetch bool
 }
 
 // NewPlan returns the reference plan, without hosts.
@@ -183,7 +185,14 @@ func (p *Plan) generateStorms() []*workload.Trace {
 	config.Servers.MirrorSyncDelay = p.MirrorSyncDelay
 	config.Servers.TrackerCount = len(p.listHosts(RoleTracker))
 	config.Servers.MirrorCount = len(p.listHosts(RoleMirror))
-	return workload.GenerateStormSeries(config, p.StormCount, p.PowerLossStorm, p.PartitionStorm)
+	storms := workload.GenerateStormSeries(config, p.StormCount, p.PowerLossStorm, p.PartitionStorm)
+	if last := storms[len(storms)-1]; p.EndsWithPrefetch {
+		last.RemoveClients()
+		for upgradeIndex := range last.Upgrades {
+			last.Upgrades[upgradeIndex].Start = 0
+		}
+	}
+	return storms
 }
 
 func (p *Plan) computeFinalGeneration() int { return p.HistoryCount + p.StormCount }

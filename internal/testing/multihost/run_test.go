@@ -47,7 +47,7 @@ func runSmallPlan(t *testing.T) (plan Plan, resultDirectory string) {
 	plan.HistoryInterval = 3 * time.Second
 	plan.SettleTime = 4 * time.Second
 	plan.Interval = 20 * time.Second
-	plan.AuditTime = time.Second
+	plan.AuditTime, plan.AptCount = time.Second, 1
 	plan.StartWindow, plan.MirrorSyncDelay = time.Second, 4*time.Second
 	var hosts []*testbed.Host
 	for _, role := range []Role{

@@ -44,7 +44,7 @@ func (d *driver) readKernelCounters(ctx context.Context) (sample bench.HostSampl
 	var cpuError, copyError error
 	sample.Link, err = d.link.ReadCounters()
 	sample.BusyCPUSeconds, sample.TotalCPUSeconds, cpuError = bench.ReadHostCPU()
-	if len(d.link.CountedReceivers) > 0 {
+	if len(d.link.CountedSenders) > 0 {
 		sample.CopyBytes, copyError = d.Host.ReadCountedBytes(ctx)
 	}
 	return sample, errors.Join(err, cpuError, copyError)

@@ -85,7 +85,7 @@ func (d *driver) readTotals(ctx context.Context) (tick, error) {
 	status, statusError := d.fetchStatus(ctx)
 	totals.Duration, totals.NewHead = int64(d.measureElapsed()/tickTimeUnit), status.LatestGeneration
 	totals.SentBytes, totals.ReceivedBytes = link.SentBytes/tickByteUnit, link.ReceivedBytes/tickByteUnit
-	totals.PieceBytes = (status.BytesFromPeers + status.BytesFromMirrors + status.BytesFromOrigin) / tickByteUnit
+	totals.PieceBytes = status.sumPieceBytes() / tickByteUnit
 	return totals, errors.Join(threadError, linkError, statusError)
 }
 

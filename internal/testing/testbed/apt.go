@@ -98,11 +98,15 @@ func (r *AptRoot) StatusPath() string { return filepath.Join(r.Directory, "var/l
 // SetInstalled makes dpkg's status list exactly files, without unpacking them.
 // That is sufficient for "apt-get --download-only upgrade".
 func (r *AptRoot) SetInstalled(archive *workload.Archive, files []workload.File) error {
-	var status []byte
+	return os.WriteFile(r.StatusPath(), FormatDpkgStatus(archive, files), 0o644)
+}
+
+// FormatDpkgStatus returns a status file of dpkg that lists exactly files as installed.
+func FormatDpkgStatus(archive *workload.Archive, files []workload.File) (status []byte) {
 	for _, file := range files {
 		status = fmt.Appendf(status, "%sStatus: install ok installed\n\n", archive.FormatControl(file))
 	}
-	return os.WriteFile(r.StatusPath(), status, 0o644)
+	return status
 }
 
 // RunAptGet runs "apt-get --yes ARGUMENTS" and returns its standard output.

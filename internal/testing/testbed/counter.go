@@ -10,19 +10,20 @@ const ethernetHeaderSize = 14
 
 // StartCountingTo makes the host count the frames that it sends to receivers. It may be called once.
 func (h *Host) StartCountingTo(ctx context.Context, receivers ...*Host) error {
-	return h.ApplyFirewall(ctx, formatCountingScript(receivers))
+	return h.ApplyFirewall(ctx, formatCountingScript("output", "daddr", receivers))
 }
 
-func formatCountingScript(receivers []*Host) string {
+// formatCountingScript counts the packets at hook whose addressField is the address of one of hosts.
+func formatCountingScript(hook, addressField string, hosts []*Host) string {
 	return fmt.Sprintf(`table ip counting {
-		counter sent {}
-		chain output { type filter hook output priority 0; ip daddr %s counter name sent; }
-	}`, formatAddressSet(receivers))
+		counter frames {}
+		chain counting { type filter hook %s priority 0; ip %s %s counter name frames; }
+	}`, hook, addressField, formatAddressSet(hosts))
 }
 
 // ReadCountedBytes returns the size of the frames since [Host.StartCountingTo].
 func (h *Host) ReadCountedBytes(ctx context.Context) (int64, error) {
-	output, err := h.RunCommand(NewCommand(ctx, "nft", "list", "counter", "ip", "counting", "sent"))
+	output, err := h.RunCommand(NewCommand(ctx, "nft", "list", "counter", "ip", "counting", "frames"))
 	if err != nil {
 		return 0, err
 	}

@@ -31,8 +31,9 @@ type AccessLink struct {
 	// ExemptPort, if set, is a TCP port whose outbound traffic is neither shaped nor
 	// counted. The uplink queue is then invisible to the machine's TCP, like a router's.
 	ExemptPort int
-	// CountedReceivers, if set, are the hosts whose frames [Host.ReadCountedBytes] returns.
-	CountedReceivers []*Host
+	// CountedSenders, if set, are the hosts whose arriving frames [Host.ReadCountedBytes] returns.
+	// A count at the sender would include the frames that its queue drops.
+	CountedSenders []*Host
 }
 
 // NewNode returns a stopped daemon of role outside any [Cluster]. The caller sets its other fields.
@@ -70,8 +71,8 @@ func (l *AccessLink) Apply(ctx context.Context) error {
 	if err := l.Shape(ctx, l.Class.Uplink, l.Class.Downlink); err != nil {
 		return err
 	}
-	if len(l.CountedReceivers) > 0 {
-		if err := l.runScript(ctx, formatCountingScript(l.CountedReceivers), "nft", "--file"); err != nil {
+	if len(l.CountedSenders) > 0 {
+		if err := l.runScript(ctx, formatCountingScript("input", "saddr", l.CountedSenders), "nft", "--file"); err != nil {
 			return err
 		}
 	}
