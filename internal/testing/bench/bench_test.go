@@ -103,7 +103,7 @@ func TestFailedUpgradeCountsAsInfiniteWait(t *testing.T) {
 	options := NewOptions()
 	options.System, options.Timeout = Nginx, time.Nanosecond
 	_, report := runSmallTrace(t, options)
-	if report.requireWaitNearBound(1.5); !math.IsInf(report.P99(), 1) || report.HasPassed() {
+	if report.RequireAtMost("p99 seconds", report.P99(), 60); !math.IsInf(report.P99(), 1) || report.HasPassed() {
 		t.Errorf("expected an infinite p99 and a failed criterion, actual:\n%s", report.FormatTables())
 	}
 }

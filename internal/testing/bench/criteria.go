@@ -69,10 +69,6 @@ func (r *Report) requireTargets(targets workload.Targets) {
 	}
 }
 
-func (r *Report) requireWaitNearBound(boundFactor float64) {
-	r.RequireAtMost(fmt.Sprintf("p99 seconds within %g x bound + 5", boundFactor), r.P99(), boundFactor*r.Bound.Wait+5)
-}
-
 func (r *Report) requireFewServerBytes(demandPercent float64) {
 	name := fmt.Sprintf("server MB within 2 x compulsory + %g%% of demand", demandPercent)
 	limit := 2*convertToMegabytes(r.CompulsoryBytes) + demandPercent/100*convertToMegabytes(r.DemandBytes)
