@@ -202,9 +202,11 @@ func computeBreakdown(upgrades []*timedUpgrade) *Breakdown {
 	}
 	breakdown.Requests = []NamedDistribution{
 		describe("index refresh", func(u *timedUpgrade) []float64 { return []float64{u.refreshed - u.start} }),
-		describe("first piece after it", func(u *timedUpgrade) []float64 { return []float64{u.firstPiece - u.refreshed} }),
+		describe("first piece after it",
+			func(u *timedUpgrade) []float64 { return []float64{u.firstPiece - u.refreshed} }),
 		describe("package after the previous one", (*timedUpgrade).listDeliveryGaps),
-		describe("delivery after the last piece", func(u *timedUpgrade) []float64 { return []float64{u.end - u.lastPiece} }),
+		describe("delivery after the last piece",
+			func(u *timedUpgrade) []float64 { return []float64{u.end - u.lastPiece} }),
 	}
 	upgrades = slices.SortedFunc(slices.Values(upgrades), func(a, b *timedUpgrade) int {
 		return cmp.Compare(a.end, b.end)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -14,6 +15,9 @@ import (
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
+
+// listingInterval separates the listings of a peer whose prefetch seems complete. They are expensive.
+const listingInterval = time.Second
 
 func (d *driver) formatDpkgStatusPath() string { return filepath.Join(d.WorkDirectory, "dpkg-status") }
 
@@ -38,8 +42,7 @@ func (m *machine) waitForPrefetch(
 ) *bench.HostUpgrade {
 	result := &bench.HostUpgrade{}
 	m.user.AptRoot = nil
-	var listedBytes int64
-	var listingError error
+	var nextListingTime time.Duration
 	err := m.retryUntilAudit(ctx, func(ctx context.Context) error {
 		status, err := m.fetchStatus(ctx)
 		if err != nil || status.Generation == previous.Generation {
@@ -47,14 +50,15 @@ func (m *machine) waitForPrefetch(
 		}
 		result.Refresh = cmp.Or(result.Refresh, m.measureElapsed()-upgrade.Start)
 		// The count includes relays, which may outlast the upgrade.
-		if status.DownloadCount > 0 && status.sumPieceBytes()-previous.sumPieceBytes() < workload.SumSizes(upgrade.Files) {
+		receivedBytes := status.sumPieceBytes() - previous.sumPieceBytes()
+		if status.DownloadCount > 0 && receivedBytes < workload.SumSizes(upgrade.Files) {
 			return fmt.Errorf("%d downloads have not ended", status.DownloadCount)
 		}
-		// A listing is expensive, so it is repeated only after more bytes have arrived.
-		if receivedBytes := status.sumPieceBytes() + status.BytesRelayed; receivedBytes != listedBytes {
-			listedBytes, listingError = receivedBytes, m.checkStored(ctx, upgrade.Files)
+		if err := m.sleepUntil(ctx, nextListingTime); err != nil {
+			return err
 		}
-		return listingError
+		nextListingTime = m.measureElapsed() + listingInterval
+		return m.checkStored(ctx, upgrade.Files)
 	})
 	result.Wait = m.measureElapsed() - upgrade.Start
 	if err == nil {

@@ -72,7 +72,8 @@ func (l *AccessLink) Apply(ctx context.Context) error {
 		return err
 	}
 	if len(l.CountedSenders) > 0 {
-		if err := l.runScript(ctx, formatCountingScript("input", "saddr", l.CountedSenders), "nft", "--file"); err != nil {
+		script := formatCountingScript("input", "saddr", l.CountedSenders)
+		if err := l.runScript(ctx, script, "nft", "--file"); err != nil {
 			return err
 		}
 	}
