@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync"
 
 	"pkgswarm/internal/delta/arena"
 	"pkgswarm/internal/delta/entropy"
@@ -25,13 +26,18 @@ type targetDecoder interface {
 	Decode(runs []patch.Run, base io.ReaderAt, output []byte) ([]patch.Run, error)
 }
 
+// manifestDecoders saves garbage collections, which cost more than the manifests of small packages.
+var manifestDecoders = sync.Pool{New: func() any { return new(entropy.Coder) }}
+
 func (d *Delta) readManifest(part *Part) (*manifest, error) {
 	encoded, err := d.readSection(make([]byte, part.manifestSize), part.Patch.Offset)
 	if err != nil {
 		return nil, err
 	}
-	m := &manifest{}
-	return m, classifyError(m.code(entropy.NewDecoder(encoded), part), ErrCorrupt)
+	m, decoder := &manifest{}, manifestDecoders.Get().(*entropy.Coder)
+	defer manifestDecoders.Put(decoder)
+	decoder.ResetDecoder(encoded)
+	return m, classifyError(m.code(decoder, part), ErrCorrupt)
 }
 
 // patcher decodes the targets of one part's patch: first the remainder, then the modules.

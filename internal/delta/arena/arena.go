@@ -21,8 +21,8 @@ type Arena struct {
 // Allocate returns count zeroed elements that are valid until memory.Free. Element must not contain pointers.
 // Pages that are never accessed occupy no memory.
 func Allocate[Element any](memory *Arena, count int) []Element {
-	var element Element
-	size := count * int(unsafe.Sizeof(element))
+	// A variable of type Element could be megabytes on the heap.
+	size := count * int(unsafe.Sizeof(*(*Element)(nil)))
 	if size < minMappedSize {
 		return make([]Element, count)
 	}

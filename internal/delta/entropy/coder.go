@@ -22,6 +22,12 @@ func NewEncoder() *Coder { return &Coder{RangeCoder: NewRangeEncoder()} }
 // NewDecoder returns a coder that decodes data.
 func NewDecoder(data []byte) *Coder { return &Coder{RangeCoder: NewRangeDecoder(data)} }
 
+// ResetDecoder makes c equal to NewDecoder(data), without its allocation.
+func (c *Coder) ResetDecoder(data []byte) {
+	c.RangeCoder, c.learningRate, c.offsets = NewRangeDecoder(data), 0, [6]uint32{}
+	clear(c.weights[:])
+}
+
 // Field identifies a syntax element, which has weights of its own.
 type Field struct {
 	ID uint32

@@ -137,7 +137,28 @@ learn:
 	CMPB    RangeCoder_isDecoder(DI), $0
 	JEQ     encode
 	SUBQ    AX, R12
-	JMP     finish
+	MOVQ    BX, AX
+	SHRQ    $32, AX
+	JNE     store
+	CMPQ    (RangeCoder_data+8)(DI), $4
+	JLE     finish
+
+	// These are setWidth and shiftValue, for an input that does not end yet.
+	SHLQ   $32, BX
+	MOVQ   BX, RangeCoder_width(DI)
+	MOVQ   RangeCoder_data(DI), AX
+	MOVL   (AX), AX
+	BSWAPL AX
+	SHLQ   $32, R12
+	ORQ    AX, R12
+	ADDQ   $4, RangeCoder_data(DI)
+	SUBQ   $4, (RangeCoder_data+8)(DI)
+	SUBQ   $4, (RangeCoder_data+16)(DI)
+
+store:
+	MOVQ R12, RangeCoder_value(DI)
+	MOVQ CX, ret+56(FP)
+	RET
 
 encode:
 	ADDQ  AX, R12
@@ -148,9 +169,7 @@ finish:
 	SHRQ  $32, BX
 	JEQ   rare
 	TESTL DX, DX
-	JNE   rare
-	MOVQ  CX, ret+56(FP)
-	RET
+	JEQ   store
 
 rare:
 	MOVQ DX, learningRate+8(FP)

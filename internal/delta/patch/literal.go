@@ -38,7 +38,8 @@ type literalRows struct {
 	addressByMatch    [addressSize]predictionRows
 	addressByLast     [2][addressSize]predictionRows
 	// lastAddressBytes maps the lowest zero, one or two bytes of an address to the byte that followed them last.
-	lastAddressBytes [1 + 1<<8 + 1<<16]byte
+	// Its size is rounded up, so that no later row spans two cache lines.
+	lastAddressBytes [64 + 1<<8 + 1<<16]byte
 }
 
 // codeLiteral codes the byte at position. previous holds the bytes before it, and matchByte is the byte at the most
