@@ -36,8 +36,9 @@ func (b ServerBytes) MapByReason() map[string]int64 {
 // ServerBytes returns the counts since the scheduler's creation.
 func (s *Scheduler) ServerBytes() ServerBytes { return s.servers.receivedBytes }
 
+// countServerPiece ignores a piece that follows the cancellation of d, which has then lost its size.
 func (s *Scheduler) countServerPiece(d *download, pieceIndex int, reason serverReason) {
-	if reason == noServerReason || pieceIndex == PieceHashesIndex {
+	if reason == noServerReason || pieceIndex == PieceHashesIndex || d.pieceCount == 0 {
 		return
 	}
 	if d.isIndex {

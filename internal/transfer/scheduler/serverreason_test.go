@@ -40,3 +40,14 @@ func TestServerPiecesAreCountedByTheRuleThatRequestedThem(t *testing.T) {
 		}
 	}
 }
+
+func TestPieceOfACanceledDownloadDoesNotLowerTheCounts(t *testing.T) {
+	blob := index.Blob{Key: 500, Size: 200 * index.MinPieceSize}
+	r := newRecorder()
+	r.start(Download{Blob: blob}, discovery.FileReply{LeaseBytes: blob.Size})
+	r.StopDownload(blob.Key, false)
+	r.HandleServerPiece(r.requests[0], r.requests[0].FirstPiece+1)
+	if actual := r.ServerBytes()[firstCopyReason]; actual < 0 {
+		t.Errorf("first copies: expected at least 0 bytes, actual %d", actual)
+	}
+}
