@@ -66,7 +66,7 @@ func (l *lease) takeRun(limit int, fromEnd bool) (firstIndex, endIndex int) {
 
 func (s *Scheduler) applyLease(d *download, file discovery.FileReply) {
 	switch {
-	case file.HolderCount > 0 || file.LeaseBytes < d.Size:
+	case file.LeaseBytes < d.Size || (file.HolderCount > 0 && !d.lease.isHolder):
 		d.lease.supplementBytes = file.LeaseBytes
 		d.request.interval = 0
 	case !d.lease.isHolder:

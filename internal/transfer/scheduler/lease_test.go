@@ -48,3 +48,13 @@ func TestRangeOfADelegateThatLeavesIsFetchedBeforeTheFallbackDeadline(t *testing
 		}
 	}
 }
+
+func TestRenewalOfALeaseIsNoSupplementOnceTheBlobHasAHolder(t *testing.T) {
+	blob := index.Blob{Key: 500, Size: 200 * index.MinPieceSize}
+	r := newRecorder()
+	r.start(Download{Blob: blob}, discovery.FileReply{LeaseBytes: blob.Size})
+	r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: blob.Key, LeaseBytes: blob.Size, HolderCount: 1}}})
+	if actual := r.downloads.get(blob.Key).lease.supplementBytes; actual != 0 {
+		t.Errorf("supplement bytes: expected 0, actual %d", actual)
+	}
+}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"testing"
 
 	"pkgswarm/internal/format/discovery"
@@ -49,5 +50,24 @@ func TestMissOfARetiredBlobDoesNotPauseSpareCapacity(t *testing.T) {
 	r.HandleServerResult(r.requests[0], ServerNotFound)
 	if len(r.requests) != 1 || r.spare.pausedUntil > r.now {
 		t.Errorf("expected 1 request and no pause, actual %d and pausedUntil %v", len(r.requests), r.spare.pausedUntil)
+	}
+}
+
+func TestPausedWaitAsksForASupplementOnlyAfterItsGrantIsRefused(t *testing.T) {
+	for _, isRefused := range []bool{false, true} {
+		r := newRecorder()
+		r.start(Download{Blob: missingBlob, Demand: Demand{Client: 1}}, discovery.FileReply{HolderCount: 9})
+		r.HandleReply(discovery.Reply{Spare: &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes}})
+		r.spare.pausedUntil = r.now + maxFallbackDelay
+		if isRefused {
+			r.HandleReply(discovery.Reply{Spare: &discovery.SpareGrant{IsRefused: true}})
+		}
+		r.advanceBy(2 * stallThreshold)
+		actual := slices.ContainsFunc(r.announces, func(announce discovery.Announce) bool {
+			return len(announce.Requests) > 0 && announce.Requests[0].Slow
+		})
+		if actual != isRefused {
+			t.Errorf("refused grant %v: actual request for a supplement %v", isRefused, actual)
+		}
 	}
 }
