@@ -5,7 +5,6 @@ Trigger: five holders upload 30 kB/s each. A peer prefetches 20 packages of 400 
 one package after the other, beside an idle mirror.
 Expected: all arrive within 6 s. In the control, the client pipelines its requests, as apt does.
 """
-# intermittent-failure: wait: expected at most
 # needs-idle-host
 from lib import IS_CONTROL
 

@@ -22,6 +22,10 @@ type Demand struct {
 // SetDemand replaces the demand of the download of key, if there is one.
 func (s *Scheduler) SetDemand(key index.BlobKey, demand Demand) {
 	if d := s.downloads.get(key); d != nil && d.demand != demand {
+		if demand.Client != 0 && s.downlink.awaitedBytes == 0 && s.spare.schedule.hasRequested {
+			// A client that does not pipeline would otherwise lose a maintenance interval for each file of a late wait.
+			s.maintenanceAt = s.now
+		}
 		s.countDownload(d, -1)
 		d.demand = demand
 		s.countDownload(d, 1)
