@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,6 +33,19 @@ func (s *Store) isRelayed(contentHash index.Hash) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.relayed[contentHash]
+}
+
+// SumRelayedBytes returns the total size of the complete relayed blobs.
+func (s *Store) SumRelayedBytes() (byteCount int64) {
+	s.mutex.Lock()
+	hashes := slices.Collect(maps.Keys(s.relayed))
+	s.mutex.Unlock()
+	for _, contentHash := range hashes {
+		if blob, isComplete := s.lookupStored(contentHash); isComplete {
+			byteCount += blob.Size
+		}
+	}
+	return byteCount
 }
 
 // PersistRelayed makes the blob of file, if it is relayed, stay so after a crash. That costs a sync when the blob

@@ -154,8 +154,8 @@ func (m *monitor) LookupComplete(key index.BlobKey) (blob index.Blob, isFound bo
 	return blob, isFound
 }
 
-func (m *monitor) StartRelay(key index.BlobKey) {
-	m.checkEffect("StartRelay", func() { m.effects.StartRelay(key) })
+func (m *monitor) StartRelay(key index.BlobKey, isCached bool) {
+	m.checkEffect("StartRelay", func() { m.effects.StartRelay(key, isCached) })
 }
 
 func (m *monitor) EndDownload(key index.BlobKey, err error) {

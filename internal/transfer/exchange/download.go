@@ -22,6 +22,8 @@ const (
 	maxFetchAttempts = 3
 	// maxStartingRelays limits the relays that wait for the disk before they start.
 	maxStartingRelays = 16
+	// maxCachedBytes is the size of all relayed files from which the peer caches no more rare ones for the swarm.
+	maxCachedBytes = 1 << 30
 	// A long transfer that cannot be resumed outlives a canceled Fetch by rejoinTimeout,
 	// because the gateway makes its client repeat a request that has had no data for long.
 	rejoinTimeout = 15 * time.Second
@@ -172,24 +174,24 @@ func (e *Exchange) leaveDownload(d *download, w *waiter) {
 }
 
 // startRelay acquires the file of a relay on a worker, because that reads the catalog and may evict files.
-func (e *Exchange) startRelay(key index.BlobKey) {
+func (e *Exchange) startRelay(key index.BlobKey, isCached bool) {
 	if e.downloads[key] != nil || e.startingRelays[key] || len(e.startingRelays) == maxStartingRelays {
 		return
 	}
 	e.startingRelays[key] = true
 	e.postEvent(func() {
 		if e.ctx.Err() == nil && e.scheduler.CanRelay() {
-			e.workers.Go(func() { e.acquireRelay(key) })
+			e.workers.Go(func() { e.acquireRelay(key, isCached) })
 		} else {
 			delete(e.startingRelays, key)
 		}
 	})
 }
 
-func (e *Exchange) acquireRelay(key index.BlobKey) {
+func (e *Exchange) acquireRelay(key index.BlobKey, isCached bool) {
 	defer e.postEvent(func() { delete(e.startingRelays, key) })
 	location, isFound := e.config.ResolveKey(key)
-	if !isFound {
+	if !isFound || (isCached && !e.hasCacheRoom(location.Size)) {
 		return
 	}
 	file, err := e.config.Store.AcquireForRelay(location.Blob)
@@ -206,6 +208,11 @@ func (e *Exchange) acquireRelay(key index.BlobKey) {
 	if !isPosted {
 		file.Release()
 	}
+}
+
+// hasCacheRoom reports whether size bytes fit within maxCachedBytes, and into the store without an eviction.
+func (e *Exchange) hasCacheRoom(size int64) bool {
+	return e.config.Store.SumRelayedBytes()+size <= maxCachedBytes && e.config.Store.HasRoom(size)
 }
 
 // addDownload returns the download of location, which it creates if necessary. It takes ownership of file.

@@ -61,7 +61,7 @@ func (e effects) ConnectContentServer(id scheduler.ContentServerID) {
 
 func (e effects) Announce(announce discovery.Announce) { e.config.Announce(announce) }
 
-func (e effects) StartRelay(key index.BlobKey) { e.startRelay(key) }
+func (e effects) StartRelay(key index.BlobKey, isCached bool) { e.startRelay(key, isCached) }
 
 func (e effects) EndDownload(key index.BlobKey, err error) {
 	d := e.downloads[key]

@@ -157,18 +157,24 @@ func (s *Scheduler) assignContentServer(d *download) {
 	if previous != nil && !previous.isRemoved && computePenalty(previous) <= computePenalty(best) {
 		return
 	}
+	s.leaveContentServer(d)
 	f.contentServer, f.assignedAt = best, s.now
-	if previous != nil && previous.neighbor != nil {
-		n := previous.neighbor
+	if best.neighbor != nil {
+		s.subscribe(best.neighbor, d)
+	}
+}
+
+// leaveContentServer ends the origin access of d.
+func (s *Scheduler) leaveContentServer(d *download) {
+	if c := d.servers.contentServer; c != nil && c.neighbor != nil {
+		n := c.neighbor
 		n.pendingSubscriptions = slices.DeleteFunc(n.pendingSubscriptions, func(key index.BlobKey) bool {
 			return key == d.Key
 		})
 		n.pendingUnsubscriptions = append(n.pendingUnsubscriptions, d.Key)
 		s.prepareMessage(n)
 	}
-	if best.neighbor != nil {
-		s.subscribe(best.neighbor, d)
-	}
+	d.servers.contentServer = nil
 }
 
 // findContentServerSession returns the session of the content server of d, or any one if d has no server yet.

@@ -201,6 +201,7 @@ func (s *Scheduler) StopDownload(key index.BlobKey, complete bool) {
 	}
 	if complete {
 		s.addComplete(d.Blob, d)
+		s.addCacheRequest(d)
 	} else {
 		s.forgetBlob(key, d)
 	}

@@ -49,7 +49,7 @@ func (s *Scheduler) allowsOriginSession(d *download) bool {
 }
 
 func (s *Scheduler) grantOriginAccess(d *download) {
-	if !d.hasOriginAccess() && s.allowsOriginSession(d) {
+	if !d.hasOriginAccess() && !d.isCaching() && s.allowsOriginSession(d) {
 		s.assignContentServer(d)
 	}
 }

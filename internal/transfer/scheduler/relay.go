@@ -21,6 +21,8 @@ const (
 type relayState struct {
 	active  bool
 	sources relaySources
+	// isSubscribedAsCache is set from the first maintenance without a subscriber until the next one with one.
+	isSubscribedAsCache bool
 }
 
 // relaySources is the set of nodes from which a relay takes pieces. Each includes the ones before it.
@@ -39,11 +41,13 @@ func (s *Scheduler) extendRelaySources(d *download, sources relaySources) {
 	}
 }
 
-// handleRelayRequest handles a neighbor's request to relay the blob with key.
+// handleRelayRequest handles the request of n to relay the blob with key, or to cache it if n has not subscribed.
 func (s *Scheduler) handleRelayRequest(n *neighbor, key index.BlobKey) {
 	sub := n.subscriptions.get(key)
 	if sub != nil && sub.blob.pieceCount == 0 && s.CanRelay() {
-		s.Effects.StartRelay(key)
+		s.Effects.StartRelay(key, false)
+	} else if sub == nil && key.IsNumbered() && s.canCache() {
+		s.Effects.StartRelay(key, true)
 	}
 }
 
@@ -59,7 +63,8 @@ func (s *Scheduler) maintainRelay(d *download) {
 			s.removeSubscription(sub)
 		}
 	}
-	if len(d.subscriptions) == 0 || s.uploadLimit.isRestricted() || s.now-d.progressAt > relayIdleTimeout {
+	isNeeded := s.maintainCaching(d) || len(d.subscriptions) > 0
+	if !isNeeded || s.uploadLimit.isRestricted() || s.now-d.progressAt > relayIdleTimeout {
 		s.endDownload(d, ErrRelayIdle)
 	} else if len(d.subscriptions) >= minRelayFanOut || d.isNATBlocked() {
 		s.extendRelaySources(d, downloaderSources)
@@ -91,6 +96,14 @@ func (s *Scheduler) computeRelayPriority(d *download) time.Duration {
 		urgency = s.computeUpgradePriority()
 	}
 	return priority - urgency
+}
+
+// admitRelayPiece reports whether the relay d accepts a piece from a peer.
+func (s *Scheduler) admitRelayPiece(d *download, pieceIndex int) bool {
+	if d.isCaching() {
+		return d.request.answered && s.lacksSources(d, targetSourceCount) && s.downlink.awaitedBytes == 0
+	}
+	return d.shouldRelayPiece(pieceIndex) && s.admitFirstCopy(d, pieceIndex)
 }
 
 // shouldRelayPiece reports whether so many subscribers lack the piece that the relay d multiplies a source's uplink

@@ -35,6 +35,7 @@ type recorder struct {
 	disconnectReason error
 	requests         []*ServerRequest
 	endErrors        []error
+	cachedKeys       []index.BlobKey
 }
 
 func newRecorder() *recorder {
@@ -62,7 +63,11 @@ func (r *recorder) Announce(announce discovery.Announce) {
 func (r *recorder) FetchFromServer(request *ServerRequest) {
 	r.requests = append(r.requests, request)
 }
-func (r *recorder) StartRelay(index.BlobKey) {}
+func (r *recorder) StartRelay(key index.BlobKey, isCached bool) {
+	if isCached {
+		r.cachedKeys = append(r.cachedKeys, key)
+	}
+}
 func (r *recorder) EndDownload(_ index.BlobKey, err error) {
 	r.endErrors = append(r.endErrors, err)
 }
