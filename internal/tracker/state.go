@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"crypto/ed25519"
+	"runtime"
 	"slices"
 
 	"pkgswarm/internal/concurrency/notify"
@@ -10,6 +11,9 @@ import (
 	"pkgswarm/internal/format/wire/trackerpb"
 	"pkgswarm/internal/tracker/sourcetable"
 )
+
+// minCollectionClientCount is the number of peers from which a garbage collection takes over 50 ms.
+const minCollectionClientCount = 10_000
 
 // adoptState makes the voter's released state the one that the table uses and that peers receive.
 func (s *server) adoptState() {
@@ -47,6 +51,11 @@ func (s *server) pushState(*index.SignedState) {
 	s.adoptState()
 	for c := range s.clients.Values() {
 		s.sendWithState(c, nil)
+	}
+	// The storm that follows a head then has the whole heap growth, and the runtime's periodic collection
+	// misses it. A collection at the peak delays announces (journal/tracker-cpu.md).
+	if s.clientCount.Load() >= minCollectionClientCount {
+		go runtime.GC()
 	}
 }
 
