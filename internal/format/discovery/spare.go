@@ -31,4 +31,6 @@ type SpareGrant struct {
 	Bytes int64
 	// IsRefused cancels earlier grants.
 	IsRefused bool
+	// IsStanding marks an unlimited grant that needs no renewal. It lasts until the next one, which may be unprompted.
+	IsStanding bool
 }

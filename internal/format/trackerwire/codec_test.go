@@ -119,7 +119,10 @@ func FuzzDecodeReply(f *testing.F) {
 
 func TestReplyEncoderKeepsNothingOfItsPreviousReply(t *testing.T) {
 	var encoder ReplyEncoder
-	for _, expected := range []discovery.Reply{sampleReply, {Files: []discovery.FileReply{{Key: 1}}}, {}, sampleReply} {
+	for _, expected := range []discovery.Reply{
+		sampleReply, {Spare: &discovery.SpareGrant{IsStanding: true}}, {Files: []discovery.FileReply{{Key: 1}}},
+		sampleReply,
+	} {
 		actual, err := DecodeReply(encoder.EncodeReply(expected))
 		if err != nil || !reflect.DeepEqual(expected, actual) {
 			t.Errorf("expected %+v, actual %+v, error %v", expected, actual, err)

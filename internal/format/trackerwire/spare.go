@@ -33,12 +33,14 @@ func encodeSpareGrant(grant *discovery.SpareGrant) *trackerpb.SpareGrant {
 	if grant == nil {
 		return nil
 	}
-	return &trackerpb.SpareGrant{Bytes: uint64(grant.Bytes), IsRefused: grant.IsRefused}
+	return &trackerpb.SpareGrant{Bytes: uint64(grant.Bytes), IsRefused: grant.IsRefused, IsStanding: grant.IsStanding}
 }
 
 func decodeSpareGrant(encoded *trackerpb.SpareGrant) *discovery.SpareGrant {
 	if encoded == nil {
 		return nil
 	}
-	return &discovery.SpareGrant{Bytes: decodeByteCount(encoded.Bytes), IsRefused: encoded.IsRefused}
+	return &discovery.SpareGrant{
+		Bytes: decodeByteCount(encoded.Bytes), IsRefused: encoded.IsRefused, IsStanding: encoded.IsStanding,
+	}
 }

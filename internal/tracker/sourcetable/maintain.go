@@ -37,6 +37,7 @@ func (t *Table) Maintain() {
 	t.compactPeerList()
 	t.maintainRecovery()
 	t.maintainBudgets()
+	t.revokeStandingGrants()
 	var promotions membershipBatch
 	t.sweepFiles(&promotions)
 	t.promoteMembers(&promotions)

@@ -53,3 +53,34 @@ func TestAllTrackersTogetherGrantTheSignedMirrorRates(t *testing.T) {
 	}
 	expectBetween(t, "MB in a minute at 4 MB/s", 236, 244, total/1e6)
 }
+
+func TestStandingGrantIsRevokedOnceANewReportWouldNotGetIt(t *testing.T) {
+	for expected, change := range map[discovery.SpareGrant]func(*Table){
+		{IsRefused: true}: func(table *Table) { table.spare.clientLimit = 0 },
+		{}:                func(table *Table) { table.SetPublished(Published{MirrorRates: []int64{1e6}}) },
+	} {
+		c := newCluster(1, 0)
+		for _, id := range []discovery.PeerID{1, 1, 2} {
+			expectEqual(t, "standing grant", true, c.reportWait(id, discovery.MirrorsUnmeasured).IsStanding)
+		}
+		c.sendAnnounce(2, discovery.Announce{Wait: &discovery.WaitReport{}})
+		c.advanceTime(time.Minute)
+		expectEqual(t, "messages while grants are given", 0, len(c.replies))
+		change(c.tables[0])
+		c.advanceTime(MaintenanceInterval)
+		expectEqual(t, "receivers of a revocation", 1, len(c.replies))
+		expectEqual(t, "revocation", expected, *c.takeReply(1).Spare)
+		c.advanceTime(time.Minute)
+		expectEqual(t, "later messages", 0, len(c.replies))
+	}
+}
+
+func TestGranteesThatNoLongerWaitAreForgotten(t *testing.T) {
+	c := newCluster(1, 0)
+	for id := range discovery.PeerID(10) {
+		c.reportWait(id+1, discovery.MirrorsUnmeasured)
+		c.tables[0].RemovePeer(id)
+	}
+	c.advanceTime(MaintenanceInterval)
+	expectEqual(t, "grantees", 1, len(c.tables[0].spare.grantees))
+}

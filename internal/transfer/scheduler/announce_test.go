@@ -151,3 +151,39 @@ func TestLeaseIsRenewedBeforeItExpires(t *testing.T) {
 		}
 	}
 }
+
+func TestStandingGrantNeedsNoRenewalAndEndsWithItsConnection(t *testing.T) {
+	for _, isStanding := range []bool{false, true} {
+		r := newRecorder()
+		r.start(Download{Blob: missingBlob, HasPieceHashes: true, Demand: Demand{Client: 1}},
+			discovery.FileReply{HolderCount: 2})
+		r.HandleReply(discovery.Reply{
+			Spare: &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes, IsStanding: isStanding},
+		})
+		r.announces = nil
+		for end := r.now + grantLifetime; r.now <= end; r.advanceBy(activeMaintenanceInterval) {
+			r.spare.wereMirrorsIdle = true // The peer has no vote.
+		}
+		hasRenewed := slices.ContainsFunc(r.announces, func(a discovery.Announce) bool { return a.Wait != nil })
+		if hasRenewed == isStanding || r.hasSpareGrant() != isStanding {
+			t.Errorf("standing %t: actual renewal %t, and grant %t without an answer",
+				isStanding, hasRenewed, r.hasSpareGrant())
+		}
+		r.SetTrackerConnected(true)
+		if r.advanceBy(grantLifetime); r.hasSpareGrant() {
+			t.Errorf("standing %t: expected no grant from a silent new tracker, actual one", isStanding)
+		}
+	}
+}
+
+func TestRoutineRequestWaitsForTheLoadTime(t *testing.T) {
+	r := newRecorder()
+	r.scale.loadTime, r.tracker.sentAt = 8*time.Second, r.now
+	for _, elapsed := range []time.Duration{7 * time.Second, 8 * time.Second} {
+		r.now = r.tracker.sentAt + elapsed
+		r.downlink.progressAt = r.now
+		if actual := r.isRoutineDue(); actual != (elapsed == r.scale.loadTime) {
+			t.Errorf("due after %v: expected %t, actual %t", elapsed, !actual, actual)
+		}
+	}
+}

@@ -272,7 +272,9 @@ type SpareGrant struct {
 	// Adds to the unused part of earlier grants.
 	Bytes uint64 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// Cancels earlier grants.
-	IsRefused     bool `protobuf:"varint,2,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	IsRefused bool `protobuf:"varint,2,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	// Marks an unlimited grant that lasts until the next one. The tracker revokes it unprompted.
+	IsStanding    bool `protobuf:"varint,3,opt,name=is_standing,json=isStanding,proto3" json:"is_standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +319,13 @@ func (x *SpareGrant) GetBytes() uint64 {
 func (x *SpareGrant) GetIsRefused() bool {
 	if x != nil {
 		return x.IsRefused
+	}
+	return false
+}
+
+func (x *SpareGrant) GetIsStanding() bool {
+	if x != nil {
+		return x.IsStanding
 	}
 	return false
 }
@@ -1852,12 +1861,14 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
 	"is_waiting\x18\x01 \x01(\bR\tisWaiting\x12!\n" +
 	"\fneeded_bytes\x18\x02 \x01(\x04R\vneededBytes\x12\x12\n" +
-	"\x04vote\x18\x03 \x01(\rR\x04vote\"A\n" +
+	"\x04vote\x18\x03 \x01(\rR\x04vote\"b\n" +
 	"\n" +
 	"SpareGrant\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x02 \x01(\bR\tisRefused\"t\n" +
+	"is_refused\x18\x02 \x01(\bR\tisRefused\x12\x1f\n" +
+	"\vis_standing\x18\x03 \x01(\bR\n" +
+	"isStanding\"t\n" +
 	"\x0fDownloadedBytes\x12\x1d\n" +
 	"\n" +
 	"from_peers\x18\x01 \x01(\x04R\tfromPeers\x12!\n" +
