@@ -1,6 +1,10 @@
 package tracker
 
 import (
+	"errors"
+	"io"
+	"net"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -8,6 +12,7 @@ import (
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/format/wire/trackerpb"
 	"pkgswarm/internal/testing/testcheck"
 	"pkgswarm/internal/transfer/trackerclient"
 )
@@ -91,9 +96,68 @@ func TestQueuedAnnounceIsAcknowledgedBeforeThePeerTimesOut(t *testing.T) {
 		acknowledge := func() { acknowledgementCount.Add(1) }
 		testcheck.RequireNoError(t, a.acquireSlot(t.Context(), acknowledge))
 		time.AfterFunc(2*trackerwire.ResponseTimeout+time.Millisecond, a.releaseSlot)
+		time.AfterFunc(time.Second, func() {
+			if actual := a.queueLength.Load(); actual != 1 {
+				t.Errorf("queue length: expected 1, actual %d", actual)
+			}
+		})
 		testcheck.RequireNoError(t, a.acquireSlot(t.Context(), acknowledge))
+		time.Sleep(time.Minute)
 		if actual := acknowledgementCount.Load(); actual != 4 {
 			t.Errorf("acknowledgements of an announce that waits for two timeouts: expected 4, actual %d", actual)
+		}
+	})
+}
+
+func TestBusyTrackerHalvesLargeSourceCounts(t *testing.T) {
+	for sourceCount, expected := range map[int]int{0: 0, 2: 2, 4: minBusySourceCount, 32: 16} {
+		announce := discovery.Announce{Requests: []discovery.FileRequest{{SourceCount: sourceCount}}}
+		new(server).reduceAnnounce(nil, &announce)
+		if actual := announce.Requests[0].SourceCount; actual != expected {
+			t.Errorf("source count %d: expected %d, actual %d", sourceCount, expected, actual)
+		}
+	}
+}
+
+func TestBusyTrackerDefersReachabilityTests(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		readZero := func() time.Duration { return 0 }
+		s := &server{admission: newAdmission(1, readZero, readZero), probeSlots: make(chan struct{}, 1)}
+		for _, expected := range []time.Duration{0, minRetryDelay} {
+			start := time.Now()
+			// The client is not registered, so nothing is dialed.
+			s.probeClient(t.Context(), &client{}, netip.AddrPort{}, true)
+			if actual := time.Since(start); actual != expected {
+				t.Errorf("delay of the test: expected %v, actual %v", expected, actual)
+			}
+			s.admission.queueLength.Add(1 << 30)
+		}
+	})
+}
+
+func TestProfileTellsTheTableOfAReconnection(t *testing.T) {
+	for _, expected := range []bool{false, true} {
+		profile, _, err := decodeProfile(&trackerpb.Profile{IsReconnection: expected}, netip.AddrPort{})
+		if err != nil || profile.IsReconnection != expected {
+			t.Errorf("IsReconnection: expected %t, actual %t, error %v", expected, profile.IsReconnection, err)
+		}
+	}
+}
+
+func TestSilentClientWithoutAReaderIsClosed(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		local, remote := net.Pipe()
+		stream := trackerwire.NewStream(local, maxClientQueueSize)
+		trackerwire.NewStream(remote, maxClientQueueSize).Send(&trackerpb.ClientMessage{}, 0)
+		testcheck.RequireNoError(t, stream.Receive(&trackerpb.ClientMessage{}, 1))
+		s := &server{}
+		s.clients.Swap(1, &client{stream: stream})
+		go s.closeSilentClients(t.Context())
+		start := time.Now()
+		testcheck.RequireNoError(t, remote.SetReadDeadline(start.Add(3*trackerwire.KeepaliveInterval)))
+		_, err := remote.Read(make([]byte, 1))
+		if elapsed := time.Since(start); !errors.Is(err, io.EOF) || elapsed < 2*trackerwire.KeepaliveInterval {
+			t.Errorf("expected EOF after two keepalive intervals, actual %v after %v", err, elapsed)
 		}
 	})
 }

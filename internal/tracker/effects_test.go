@@ -4,15 +4,16 @@ import (
 	"net"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/trackerwire"
 	"pkgswarm/internal/testing/testcheck"
 )
 
-// synctest reports a deadlock if an effect waits for the receiver.
 func TestEffectsOutlastAPeerThatNeverReads(t *testing.T) {
-	testcheck.RunInBubble(t, func(*testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		start := time.Now()
 		conn, _ := net.Pipe()
 		stream := trackerwire.NewStream(conn, maxClientQueueSize)
 		defer stream.Close()
@@ -23,6 +24,9 @@ func TestEffectsOutlastAPeerThatNeverReads(t *testing.T) {
 				s.SendRefill(1, []index.BlobKey{1 << 60, 1 << 61})
 			}
 			synctest.Wait()
+		}
+		if elapsed := time.Since(start); elapsed > 0 {
+			t.Errorf("wait for the receiver: expected none, actual %v", elapsed)
 		}
 	})
 }

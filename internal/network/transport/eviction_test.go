@@ -78,3 +78,40 @@ func TestUpgradeDialerObservesTheRetryTime(t *testing.T) {
 		t.Errorf("requests: expected 2, actual %d", actual)
 	}
 }
+
+func TestSourceAtItsLimitEvictsOnlyItsOwnSlots(t *testing.T) {
+	limiter := NewEvictingLimiter(4, 1, 0)
+	var evicted []byte
+	for _, lastOctet := range []byte{1, 2, 2} {
+		source := netip.AddrFrom4([4]byte{192, 0, 2, lastOctet})
+		_, err := limiter.AcquireSlot(source, func() { evicted = append(evicted, lastOctet) })
+		testcheck.RequireNoError(t, err)
+	}
+	if !slices.Equal(evicted, []byte{2}) {
+		t.Errorf("last octets of the evicted sources: expected [2], actual %v", evicted)
+	}
+}
+
+func TestSlotIsKeptWhileTheKernelSendsItsData(t *testing.T) {
+	server := startServer(t, ServerConfig{})
+	conn, err := server.dialServer(t, newTestIdentity(t))
+	testcheck.RequireNoError(t, err)
+	receiveConn(t, server.conns)
+	limiter := NewEvictingLimiter(1, 1, time.Hour)
+	slot, err := limiter.AcquireSlot(netip.IPv6Loopback(), func() {})
+	testcheck.RequireNoError(t, err)
+	slot.WatchSocket(conn)
+	// The remote end reads nothing, so data stays unsent.
+	go func() { _, _ = conn.Write(make([]byte, 64<<20)) }()
+	testcheck.WaitUntil(t, "unsent data behind a closed window", func() bool {
+		info := readTCPInfo(conn)
+		return info.Notsent_bytes > 0 && info.Last_data_sent > 100
+	})
+	for _, isSending := range []bool{true, false} {
+		slot.blockedAt = time.Time{}
+		if _, err := limiter.AcquireSlot(netip.IPv6Loopback(), func() {}); (err != nil) != isSending {
+			t.Errorf("sending %t: actual error %v of the next slot", isSending, err)
+		}
+		conn.Close()
+	}
+}

@@ -79,8 +79,25 @@ func TestConnectRequestCrossesTrackers(t *testing.T) {
 		expectEqual(t, "connect request", expected, c.connectRequests[1][len(c.connectRequests[1])-1])
 	}
 	for _, table := range c.tables {
-		if table != c.homes[1] {
+		if table == c.homes[1] {
+			expectEqual(t, "senders that the target's tracker keeps", 0, countValues(&table.remotePeers))
+		} else {
 			expectEqual(t, "remote peers, of which only the holder is kept", 1, countValues(&table.remotePeers))
 		}
 	}
+}
+
+func TestDepletedSampleAcceptsEveryNewHolder(t *testing.T) {
+	c := newCluster(1, 0)
+	for id := range discovery.PeerID(2 * SampleSize) {
+		c.completeFiles(id+1, 7)
+	}
+	for id := range discovery.PeerID(2 * SampleSize) {
+		c.tables[0].RemovePeer(id + 1)
+	}
+	expectEqual(t, "holders after all have left", 0, c.tables[0].CountHolders(7))
+	for id := range discovery.PeerID(4) {
+		c.completeFiles(id+1000, 7)
+	}
+	expectEqual(t, "new holders", 4, c.tables[0].CountHolders(7))
 }

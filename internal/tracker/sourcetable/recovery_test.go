@@ -51,3 +51,12 @@ func TestPeersOfALostTrackerRemainSourcesWhileALargeSwarmFailsOver(t *testing.T)
 	c.advanceTime(lostPeerMargin + time.Second)
 	expectEqual(t, "lease after the failover", testFileSize, c.requestLease(2, 7))
 }
+
+func TestAFewReconnectionsDoNotProlongTheRecoveryOfALargeTracker(t *testing.T) {
+	const peerCount = 2 * minReconnectionCount * reconnectionDivisor
+	c := newCluster(1, 0)
+	c.tables[0].DeferLeases(100)
+	c.reconnectPeers(peerCount, time.Second, true)
+	c.reconnectPeers(minReconnectionCount+1, StartupDuration, true)
+	expectEqual(t, "lease", testFileSize, c.requestLease(1, 99))
+}

@@ -2,12 +2,18 @@ package trackerclient
 
 import (
 	"context"
+	"iter"
+	"log/slog"
+	"net"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/testing/testcheck"
 )
 
@@ -86,5 +92,30 @@ func TestPauseBetweenRoundsFollowsTheSwarmSizeUnlessAClientWaits(t *testing.T) {
 			(reportCount > 0) != test.isReported {
 			t.Errorf("%+v: actual pauses of %v to %v, and %d reports", test, first, last, reportCount)
 		}
+	}
+}
+
+func TestLostConnectionIsDemandedOnlyIfAClientAwaitsAReply(t *testing.T) {
+	for _, announce := range []discovery.Announce{awaitedAnnounce, backgroundAnnounce} {
+		testcheck.RunInBubble(t, func(t *testing.T) {
+			identity, err := transport.NewIdentity()
+			testcheck.RequireNoError(t, err)
+			local, remote := net.Pipe()
+			c := New(Config{
+				Identity: identity, Logger: slog.New(slog.DiscardHandler),
+				StateVersion: func() (version index.StateVersion) { return version },
+				Generation:   func() uint64 { return 0 },
+				HeldKeys:     func() iter.Seq[index.BlobKey] { return slices.Values([]index.BlobKey(nil)) },
+			})
+			c.SetTrackers([]index.Tracker{{}})
+			time.AfterFunc(time.Second, func() {
+				c.Announce(announce)
+				remote.Close()
+			})
+			c.serveConnection(t.Context(), &connection{stream: trackerwire.NewStream(local, maxQueueSize)}, false)
+			if c.isDemanded == announce.IsBackground {
+				t.Errorf("%+v: expected isDemanded %t, actual %t", announce, !c.isDemanded, c.isDemanded)
+			}
+		})
 	}
 }

@@ -65,6 +65,9 @@ func TestConcurrentCallsOfSynchronizeShareTheirPings(t *testing.T) {
 			t.Errorf("expected %d answered calls and %d pings, actual %d and %d",
 				callCount, pingBurst+1, len(results), conn.pingCount)
 		}
+		if actual := client.pingLimiter.Tokens(); actual < 1 {
+			t.Errorf("tokens for the next ping: expected at least 1, actual %v", actual)
+		}
 	})
 }
 
