@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/concurrency/stack"
 	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/transfer/demand"
@@ -54,6 +55,7 @@ func (g *gateway) startOpening(ctx context.Context, request *http.Request) *file
 	ctx, cancel := context.WithCancelCause(ctx)
 	opening := &fileOpening{cancel: cancel, done: make(chan struct{})}
 	go func() {
+		stack.Reserve()
 		defer close(opening.done)
 		opening.file, opening.err = g.openFile(ctx, request)
 	}()
