@@ -187,3 +187,17 @@ func TestRoutineRequestWaitsForTheLoadTime(t *testing.T) {
 		}
 	}
 }
+
+func TestRenewalOfAStandingGrantIsSentWithTheEndOfALease(t *testing.T) {
+	r := newRecorder()
+	r.start(Download{Blob: missingBlob, HasPieceHashes: true, Demand: Demand{Client: 1}},
+		discovery.FileReply{HolderCount: 2})
+	r.HandleReply(discovery.Reply{Spare: &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes, IsStanding: true}})
+	leased := index.Blob{Key: 500, Size: 1}
+	r.start(Download{Blob: leased}, discovery.FileReply{LeaseBytes: leased.Size})
+	r.StopDownload(leased.Key, true)
+	r.spare.wereMirrorsIdle = true // The peer has no vote.
+	if r.advanceBy(waitReportInterval + activeMaintenanceInterval); !r.hasAnnouncedCompletion(leased.Key) {
+		t.Errorf("expected the completion within %v, actual %+v", waitReportInterval, r.announces)
+	}
+}
