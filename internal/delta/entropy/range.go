@@ -42,8 +42,6 @@ type RangeCoder struct {
 	data []byte
 	// value is the encoder's lower bound, or the decoder's offset from that bound.
 	value, width uint64
-	// ends and frequencies are scratch space for the vector implementation.
-	ends, frequencies Row //nolint:unused // The assembly uses them.
 }
 
 // NewRangeEncoder returns a coder that encodes.
@@ -80,7 +78,9 @@ func (c *RangeCoder) propagateCarry(hasCarry bool) {
 
 func (c *RangeCoder) shiftValue() {
 	var word [4]byte
-	if c.isDecoder {
+	if c.isDecoder && len(c.data) >= len(word) {
+		word, c.data = [4]byte(c.data), c.data[len(word):]
+	} else if c.isDecoder {
 		c.data = c.data[copy(word[:], c.data):]
 	} else {
 		c.data = binary.BigEndian.AppendUint32(c.data, uint32(c.value>>32))

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	correctionLearningRate = 7000
+	correctionLearningRate = 175
 	searchLearningRate     = 200
 	// maxSearchCount bounds the matches of increasing length that a correction can select from.
 	maxSearchCount = 12

@@ -2,6 +2,7 @@ package hints
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"math/bits"
 
 	"pkgswarm/internal/delta/arena"
@@ -53,17 +54,16 @@ type finder struct {
 	nearLinks [lookaheadSize][2]uint16
 
 	heads [2][]uint32
-	// The masks select the bits of a hash that index heads, and its tag.
-	shortMask, longMask uint32
 	// recentLinks has the links around a search. links is a ring buffer of the whole window, which has the two links of
 	// a position in linkPairSize bytes, and spare bytes at its end. linkMask selects a position in it.
 	recentLinks [2][lookaheadSize]uint32
 	links       []byte
 	linkMask    int
 
-	// hashes belongs to the next batch, whose heads are being prefetched.
-	hashes     batchHashes
-	paddedKeys batchKeys
+	// hashes and nearHashes belong to the next batch, whose heads are being prefetched.
+	hashes     [2][batchSize]uint32
+	nearHashes [batchSize]uint16
+	addresses  [3 * batchSize]uintptr
 }
 
 func countWindowBits(size int) int {
@@ -109,9 +109,77 @@ func (f *finder) startBlock(plain []byte, dictionarySize int) {
 		f.heads[table] = f.heads[table][:countHeads(table, windowBits)]
 		clear(f.heads[table])
 	}
-	f.shortMask = uint32(len(f.heads[shortTable])<<tagBits - 1)
-	f.longMask = uint32(len(f.heads[longTable])<<tagBits - 1)
-	f.hashKeys(f.loadKeys(0))
+	f.hashBatch(0)
+}
+
+// loadKeys returns the bytes of the keys of the batch at start. Zeros follow the end of the block.
+func (f *finder) loadKeys(start int) *[batchSize + longKeySize]byte {
+	if start+batchSize+longKeySize <= len(f.plain) {
+		return (*[batchSize + longKeySize]byte)(f.plain[start:])
+	}
+	var padded [batchSize + longKeySize]byte
+	copy(padded[:], f.plain[min(start, len(f.plain)):])
+	return &padded
+}
+
+// hashBatch computes the hashes of the batch at start, and prefetches their heads.
+func (f *finder) hashBatch(start int) {
+	keys, crcTable := f.loadKeys(start), crc32.IEEETable
+	shortHeads, longHeads := f.heads[shortTable], f.heads[longTable]
+	shortMask, longMask := uint32(len(shortHeads)<<tagBits-1), uint32(len(longHeads)<<tagBits-1)
+	for index := range batchSize {
+		key := binary.LittleEndian.Uint64(keys[index:])
+		shortHash := uint32(uint64(uint32(key))*0x9e3779b185ebca87>>36) & shortMask
+		longHash := uint32((key^key>>32)*0x9e3779b185ebca87>>36) & longMask
+		nearHash := uint16(crcTable[byte(key)]) ^ uint16(key>>8)
+		f.hashes[shortTable][index], f.hashes[longTable][index], f.nearHashes[index] = shortHash, longHash, nearHash
+		f.addresses[index] = arena.Locate(longHeads, longHash>>tagBits)
+		f.addresses[batchSize+index] = arena.Locate(shortHeads, shortHash>>tagBits)
+		f.addresses[2*batchSize+index] = arena.Locate(f.heads3[:], uint32(nearHash))
+	}
+	arena.Prefetch(f.addresses[:])
+}
+
+// insertBatch links the next positions to their predecessors, and prefetches the bytes that a search compares there.
+func (f *finder) insertBatch() {
+	start := f.insertedCount
+	f.insertedCount += batchSize
+	nearLinks := (*[batchSize][2]uint16)(f.nearLinks[start%lookaheadSize:])
+	for index, hash := range &f.nearHashes {
+		head2, head3 := &f.heads2[hash&0x3ff], &f.heads3[hash]
+		nearLinks[index][0], nearLinks[index][1] = *head2, *head3
+		*head2, *head3 = uint16(start+index), uint16(start+index)
+	}
+	for table, heads := range &f.heads {
+		f.insertKeys(heads, &f.hashes[table], (*[batchSize]uint32)(f.recentLinks[table][start%lookaheadSize:]), start)
+	}
+	shortLinks := (*[batchSize]uint32)(f.recentLinks[shortTable][start%lookaheadSize:])
+	longLinks := (*[batchSize]uint32)(f.recentLinks[longTable][start%lookaheadSize:])
+	// The last store damages the oldest link of the ring, which is outside the window.
+	links := (*[linkPairSize*batchSize + 8]byte)(f.links[start&f.linkMask*linkPairSize:])
+	for index, link := range shortLinks {
+		pair := uint64(link) | uint64(longLinks[index])<<linkBits
+		binary.LittleEndian.PutUint64(links[linkPairSize*index:], pair)
+	}
+	f.hashBatch(f.insertedCount)
+}
+
+// insertKeys makes the positions from start on the heads of hashes, and sets their links.
+func (f *finder) insertKeys(heads []uint32, hashes, links *[batchSize]uint32, start int) {
+	plain, entry := f.plain, uint32(start)<<tagBits
+	for index, hash := range hashes {
+		head, tag := &heads[hash>>tagBits], hash&tagMask
+		previous := *head ^ tag
+		distance := (entry - previous&^tagMask) >> tagBits
+		entry += 1 << tagBits
+		*head = entry | tag
+		link := min(distance, linkDistanceMask)
+		if previous&tagMask != 0 {
+			link, previous = link|collisionFlag, entry // No search reads the source of a collision.
+		}
+		links[index], f.addresses[index] = link, arena.Locate(plain, previous>>tagBits)
+	}
+	arena.Prefetch(f.addresses[:batchSize])
 }
 
 func (f *finder) insertAhead(position int) {

@@ -5,7 +5,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os/exec"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -15,25 +14,6 @@ import (
 	"pkgswarm/internal/delta/patch"
 	"pkgswarm/internal/delta/xz"
 )
-
-func TestNativeInsertionEqualsTheSpecification(t *testing.T) {
-	// The block exceeds the window, so the ring of links wraps around.
-	plain := slices.Concat(deltatest.NewContent(1, 50_000), make([]byte, 1000), deltatest.NewContent(1, 777))
-	var memory arena.Arena
-	defer memory.Free()
-	var finders [2]finder
-	for index, link := range []func(*finder, int, *batchLinks, *batchKeys){linkBatchPortably, linkBatch} {
-		f := &finders[index]
-		f.allocate(&memory, len(plain))
-		f.startBlock(plain, 1<<14)
-		for start := 0; start < len(plain); start += batchSize {
-			link(f, start, (*batchLinks)(f.links[start&f.linkMask*linkPairSize:]), f.loadKeys(start+batchSize))
-		}
-	}
-	if !reflect.DeepEqual(&finders[0], &finders[1]) {
-		t.Error("the tables of the two implementations differ")
-	}
-}
 
 // compressedTarget is content with the decisions of xz.
 type compressedTarget struct {

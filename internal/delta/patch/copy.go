@@ -22,7 +22,7 @@ const (
 	maxReadSpacing   = 8 << 10
 )
 
-const copyLearningRate = 3000
+const copyLearningRate = 80
 
 type copyRows struct {
 	copyCount                          entropy.NumberRows

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	skipLearningRate       = 2500
-	changeLearningRate     = 8000
-	residualLearningRate   = 4000
-	editedByteLearningRate = 7000
+	skipLearningRate       = 70
+	changeLearningRate     = 180
+	residualLearningRate   = 100
+	editedByteLearningRate = 170
 	isEditedLearningRate   = 450
 )
 

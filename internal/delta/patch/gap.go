@@ -9,7 +9,7 @@ import (
 	"pkgswarm/internal/delta/xz"
 )
 
-const tokenLearningRate = 4000
+const tokenLearningRate = 110
 
 // The symbols that start a token.
 const (
@@ -110,7 +110,7 @@ func (c *Coder) codeGap(position, end int) error {
 		if position > 0 {
 			matchByte = int(c.output[position-int(model.history.Distances[0])])
 		}
-		symbol = c.main.CodeSymbol(tokenLearningRate, symbol,
+		symbol = c.main.CodeLikelySymbol(tokenLearningRate, symbol, tokenLiteral,
 			&c.tokenBySymbols[kinds>>4&3][model.symbols&0xff],
 			&c.tokenByRemaining[kinds&3][min(end-position, 16)][position&7],
 			&c.tokenByPrevious[kinds&3][min(kinds>>2&3, 1)][byte(previous)],

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	literalLearningRate = 4500
-	addressLearningRate = 6000
+	literalLearningRate = 110
+	addressLearningRate = 160
 	// addressSize is the number of bytes of a relative address that have a model of their own. The fourth is its sign.
 	addressSize = 3
 )

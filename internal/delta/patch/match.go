@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	lengthLearningRate    = 6000
-	distanceLearningRate  = 2200
-	alignmentLearningRate = 1600
+	lengthLearningRate    = 160
+	distanceLearningRate  = 65
+	alignmentLearningRate = 45
 	// A distance is near if it has up to nearBits above its four lowest bits.
 	nearBits = 5
 )

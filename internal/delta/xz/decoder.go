@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
-	"slices"
 )
 
 // Decoder decompresses blocks. The zero value is ready for use.
@@ -61,28 +60,6 @@ func (d *Decoder) decodeBlock(plain, chunks []byte, tokens *[]Token) error {
 func (d *Decoder) decodeChunk(plain []byte, position int, payload []byte, tokens *[]Token) error {
 	copy(d.input[:], payload)
 	d.width, d.code, d.inputOffset = math.MaxUint32, binary.BigEndian.Uint32(d.input[1:]), 5
-	var spareTokens []Token
-	if tokens != nil {
-		*tokens = slices.Grow(*tokens, len(plain)-position)
-		spareTokens = (*tokens)[len(*tokens):cap(*tokens)]
-	}
-	position, tokenCount := decodeTokens(d, plain, position, spareTokens)
-	if position < len(plain) {
-		return fmt.Errorf("%w: the match at position %d exceeds its block or its chunk", ErrInvalid, position)
-	}
-	if tokens != nil {
-		*tokens = (*tokens)[:len(*tokens)+tokenCount]
-	}
-	// An encoder that flushes its exact lower bound leaves a code of zero. No other chunk can be reproduced.
-	if d.inputOffset != len(payload) || d.code != 0 || payload[0] != 0 {
-		return fmt.Errorf("%w: range coder does not end with the chunk at position %d", ErrInvalid, position)
-	}
-	return nil
-}
-
-// decodeTokensPortably is the specification of decodeTokens. It fills plain from position on, and stores as many of its
-// tokens as fit. end is the position of an invalid match, or the size of plain.
-func decodeTokensPortably(d *Decoder, plain []byte, position int, tokens []Token) (end, tokenCount int) {
 	previousCost := d.measureCost()
 	for position < len(plain) {
 		token := Token{Length: 1}
@@ -91,20 +68,26 @@ func decodeTokensPortably(d *Decoder, plain []byte, position int, tokens []Token
 			plain[position] = d.decodeLiteral(d.selectLiteralTree(plain, position, &d.history))
 		} else {
 			token = d.decodeMatch(positionState)
-			if token.Distance-1 >= uint32(position) || position+int(token.Length) > len(plain) {
-				break
+			end := position + int(token.Length)
+			if token.Distance-1 >= uint32(position) || end > len(plain) {
+				return fmt.Errorf("%w: token %+v at position %d", ErrInvalid, token, position)
 			}
 			CopyMatch(plain, position, int(token.Distance), int(token.Length))
 		}
 		d.history.Update(token.Kind, token.Distance)
 		position += int(token.Length)
-		if tokenCount < len(tokens) {
+		if tokens != nil {
 			cost := d.measureCost()
 			token.Cost = uint8(min(cost-previousCost, math.MaxUint8))
-			tokens[tokenCount], tokenCount, previousCost = token, tokenCount+1, cost
+			previousCost = cost
+			*tokens = append(*tokens, token)
 		}
 	}
-	return position, tokenCount
+	// An encoder that flushes its exact lower bound leaves a code of zero. No other chunk can be reproduced.
+	if d.inputOffset != len(payload) || d.code != 0 || payload[0] != 0 {
+		return fmt.Errorf("%w: range coder does not end with the chunk at position %d", ErrInvalid, position)
+	}
+	return nil
 }
 
 // measureCost returns the amount of input consumed so far, in the unit of [Token.Cost], plus a constant.

@@ -14,6 +14,9 @@ const (
 )
 
 // Encoder compresses a block from given tokens. The zero value is ready for StartBlock.
+//
+// It works in two stages. Modeling queues each bit with its probability, and range coding drains the queue in a loop
+// without unpredictable branches.
 type Encoder struct {
 	model
 	plain    []byte
@@ -82,25 +85,6 @@ func (e *Encoder) FinishChunk(output io.Writer) error {
 
 // Encode appends token to the chunk. The token must lie within the chunk, and its source within the block.
 func (e *Encoder) Encode(token Token) {
-	// These accesses check the bounds for the assembly.
-	_ = e.plain[e.position]
-	if e.history.State >= firstMatchState {
-		_ = e.plain[e.position-int(e.history.Distances[0]):]
-	}
-	encodeToken(e, token.Kind, token.Length, token.Distance)
-	if token.Kind == KindMatch {
-		if e.matchCount++; e.matchCount%priceInterval == 0 {
-			e.updatePrices()
-		}
-	}
-	e.history.Update(token.Kind, token.Distance)
-	e.position += int(token.Length)
-}
-
-// encodeTokenPortably is the specification of encodeToken. It works in two stages. Modeling queues each bit with its
-// probability, and range coding drains the queue in a loop without unpredictable branches.
-func encodeTokenPortably(e *Encoder, kind Kind, length uint16, distance uint32) {
-	token := Token{Kind: kind, Length: length, Distance: distance}
 	if e.queueLength > queueSize-maxBitsPerToken {
 		e.drainQueue()
 	}
@@ -114,6 +98,10 @@ func encodeTokenPortably(e *Encoder, kind Kind, length uint16, distance uint32) 
 		e.queueBit(&e.isRep[state], 0)
 		e.queueMatchLength(&e.matchLength, token.Length, positionState)
 		e.queueDistance(token)
+		e.matchCount++
+		if e.matchCount%priceInterval == 0 {
+			e.updatePrices()
+		}
 	case KindShortRepeat:
 		e.queueBit(&e.isMatch[state][positionState], 1)
 		e.queueBit(&e.isRep[state], 1)
@@ -134,6 +122,8 @@ func encodeTokenPortably(e *Encoder, kind Kind, length uint16, distance uint32) 
 		}
 		e.queueMatchLength(&e.repeatLength, token.Length, positionState)
 	}
+	e.history.Update(token.Kind, token.Distance)
+	e.position += int(token.Length)
 }
 
 func (e *Encoder) queueBit(node *probability, bit uint32) {

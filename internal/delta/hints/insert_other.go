@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package hints
-
-func linkBatch(f *finder, start int, links *batchLinks, nextKeys *batchKeys) {
-	linkBatchPortably(f, start, links, nextKeys)
-}
