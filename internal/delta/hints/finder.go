@@ -16,6 +16,8 @@ const (
 	// The finder inserts batchSize positions at once. It is never more than lookaheadSize ahead of a search.
 	batchSize     = 32
 	lookaheadSize = 1024
+	// prefetchInterval is the number of positions between prefetches. Longer bursts stall the processor.
+	prefetchInterval = 4
 
 	// A head is (position+1)<<tagBits of the last key with a hash, plus further bits of that hash. If those agree too,
 	// the keys are almost always equal.
@@ -54,16 +56,22 @@ type finder struct {
 	nearLinks [lookaheadSize][2]uint16
 
 	heads [2][]uint32
+	// The masks select the bits of a hash that index heads, and its tag.
+	shortMask, longMask uint32
 	// recentLinks has the links around a search. links is a ring buffer of the whole window, which has the two links of
 	// a position in linkPairSize bytes, and spare bytes at its end. linkMask selects a position in it.
 	recentLinks [2][lookaheadSize]uint32
 	links       []byte
 	linkMask    int
 
-	// hashes and nearHashes belong to the next batch, whose heads are being prefetched.
-	hashes     [2][batchSize]uint32
-	nearHashes [batchSize]uint16
-	addresses  [3 * batchSize]uintptr
+	// hashes belongs to the next batch, whose heads are being prefetched.
+	hashes [batchSize]keyHashes
+}
+
+// keyHashes holds the hashes of the keys at one position. near serves both tables of short matches.
+type keyHashes struct {
+	short, long uint32
+	near        uint16
 }
 
 func countWindowBits(size int) int {
@@ -109,7 +117,12 @@ func (f *finder) startBlock(plain []byte, dictionarySize int) {
 		f.heads[table] = f.heads[table][:countHeads(table, windowBits)]
 		clear(f.heads[table])
 	}
-	f.hashBatch(0)
+	f.shortMask = uint32(len(f.heads[shortTable])<<tagBits - 1)
+	f.longMask = uint32(len(f.heads[longTable])<<tagBits - 1)
+	keys := f.loadKeys(0)
+	for index := range f.hashes {
+		f.hashes[index] = f.hashKey(binary.LittleEndian.Uint64(keys[index:]))
+	}
 }
 
 // loadKeys returns the bytes of the keys of the batch at start. Zeros follow the end of the block.
@@ -122,64 +135,58 @@ func (f *finder) loadKeys(start int) *[batchSize + longKeySize]byte {
 	return &padded
 }
 
-// hashBatch computes the hashes of the batch at start, and prefetches their heads.
-func (f *finder) hashBatch(start int) {
-	keys, crcTable := f.loadKeys(start), crc32.IEEETable
-	shortHeads, longHeads := f.heads[shortTable], f.heads[longTable]
-	shortMask, longMask := uint32(len(shortHeads)<<tagBits-1), uint32(len(longHeads)<<tagBits-1)
-	for index := range batchSize {
-		key := binary.LittleEndian.Uint64(keys[index:])
-		shortHash := uint32(uint64(uint32(key))*0x9e3779b185ebca87>>36) & shortMask
-		longHash := uint32((key^key>>32)*0x9e3779b185ebca87>>36) & longMask
-		nearHash := uint16(crcTable[byte(key)]) ^ uint16(key>>8)
-		f.hashes[shortTable][index], f.hashes[longTable][index], f.nearHashes[index] = shortHash, longHash, nearHash
-		f.addresses[index] = arena.Locate(longHeads, longHash>>tagBits)
-		f.addresses[batchSize+index] = arena.Locate(shortHeads, shortHash>>tagBits)
-		f.addresses[2*batchSize+index] = arena.Locate(f.heads3[:], uint32(nearHash))
+func (f *finder) hashKey(key uint64) keyHashes {
+	return keyHashes{
+		short: uint32(uint64(uint32(key))*0x9e3779b185ebca87>>36) & f.shortMask,
+		long:  uint32((key^key>>32)*0x9e3779b185ebca87>>36) & f.longMask,
+		near:  uint16(crcTable[byte(key)]) ^ uint16(key>>8),
 	}
-	arena.Prefetch(f.addresses[:])
 }
 
-// insertBatch links the next positions to their predecessors, and prefetches the bytes that a search compares there.
+var crcTable = *crc32.IEEETable
+
+// insertBatch links the next positions to their predecessors. It prefetches the bytes that a search compares there,
+// and the heads of the batch after them.
 func (f *finder) insertBatch() {
 	start := f.insertedCount
 	f.insertedCount += batchSize
-	nearLinks := (*[batchSize][2]uint16)(f.nearLinks[start%lookaheadSize:])
-	for index, hash := range &f.nearHashes {
-		head2, head3 := &f.heads2[hash&0x3ff], &f.heads3[hash]
-		nearLinks[index][0], nearLinks[index][1] = *head2, *head3
-		*head2, *head3 = uint16(start+index), uint16(start+index)
-	}
-	for table, heads := range &f.heads {
-		f.insertKeys(heads, &f.hashes[table], (*[batchSize]uint32)(f.recentLinks[table][start%lookaheadSize:]), start)
-	}
-	shortLinks := (*[batchSize]uint32)(f.recentLinks[shortTable][start%lookaheadSize:])
-	longLinks := (*[batchSize]uint32)(f.recentLinks[longTable][start%lookaheadSize:])
+	keys := f.loadKeys(f.insertedCount)
 	// The last store damages the oldest link of the ring, which is outside the window.
 	links := (*[linkPairSize*batchSize + 8]byte)(f.links[start&f.linkMask*linkPairSize:])
-	for index, link := range shortLinks {
-		pair := uint64(link) | uint64(longLinks[index])<<linkBits
-		binary.LittleEndian.PutUint64(links[linkPairSize*index:], pair)
+	const addressesPerKey = 5
+	var addresses [prefetchInterval * addressesPerKey]uintptr
+	for index := range uint(batchSize) {
+		hashes, position := &f.hashes[index], uint32(start)+uint32(index)
+		head2, head3 := &f.heads2[hashes.near&0x3ff], &f.heads3[hashes.near]
+		f.nearLinks[position%lookaheadSize] = [2]uint16{*head2, *head3}
+		*head2, *head3 = uint16(position), uint16(position)
+		prefetched := (*[addressesPerKey]uintptr)(addresses[index%prefetchInterval*addressesPerKey:])
+		shortLink, source := insertKey(&f.heads[shortTable][hashes.short>>tagBits], hashes.short, position)
+		f.recentLinks[shortTable][position%lookaheadSize], prefetched[0] = shortLink, arena.Locate(f.plain, source)
+		longLink, source := insertKey(&f.heads[longTable][hashes.long>>tagBits], hashes.long, position)
+		f.recentLinks[longTable][position%lookaheadSize], prefetched[1] = longLink, arena.Locate(f.plain, source)
+		binary.LittleEndian.PutUint64(links[linkPairSize*index:], uint64(shortLink)|uint64(longLink)<<linkBits)
+		next := f.hashKey(binary.LittleEndian.Uint64(keys[index:]))
+		*hashes = next
+		prefetched[2] = arena.Locate(f.heads[longTable], next.long>>tagBits)
+		prefetched[3] = arena.Locate(f.heads[shortTable], next.short>>tagBits)
+		prefetched[4] = arena.Locate(f.heads3[:], uint32(next.near))
+		if index%prefetchInterval == prefetchInterval-1 {
+			arena.Prefetch(addresses[:])
+		}
 	}
-	f.hashBatch(f.insertedCount)
 }
 
-// insertKeys makes the positions from start on the heads of hashes, and sets their links.
-func (f *finder) insertKeys(heads []uint32, hashes, links *[batchSize]uint32, start int) {
-	plain, entry := f.plain, uint32(start)<<tagBits
-	for index, hash := range hashes {
-		head, tag := &heads[hash>>tagBits], hash&tagMask
-		previous := *head ^ tag
-		distance := (entry - previous&^tagMask) >> tagBits
-		entry += 1 << tagBits
-		*head = entry | tag
-		link := min(distance, linkDistanceMask)
-		if previous&tagMask != 0 {
-			link, previous = link|collisionFlag, entry // No search reads the source of a collision.
-		}
-		links[index], f.addresses[index] = link, arena.Locate(plain, previous>>tagBits)
+// insertKey makes position the head of hash. It returns its link, and the position that a search compares with it.
+func insertKey(head *uint32, hash, position uint32) (link, source uint32) {
+	previous := *head ^ hash&tagMask
+	*head = (position+1)<<tagBits | hash&tagMask
+	source = previous >> tagBits
+	link = min(position-source, linkDistanceMask)
+	if previous&tagMask != 0 {
+		link, source = link|collisionFlag, position // No search reads the source of a collision.
 	}
-	arena.Prefetch(f.addresses[:batchSize])
+	return link, source
 }
 
 func (f *finder) insertAhead(position int) {
