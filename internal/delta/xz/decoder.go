@@ -167,7 +167,7 @@ func (d *Decoder) normalize(width, code uint32) (newWidth, newCode uint32) {
 
 func (d *Decoder) decodeBit(node *probability) uint32 {
 	width, code, bit := splitRange(d.width, d.code, *node)
-	*node = node.adapt(bit)
+	*node = node.adapt(-bit)
 	d.width, d.code = d.normalize(width, code)
 	return bit
 }
@@ -179,7 +179,7 @@ func (d *Decoder) decodeTree(tree []probability) uint32 {
 	for symbol < uint(len(tree)) {
 		var bit uint32
 		width, code, bit = splitRange(width, code, tree[symbol])
-		tree[symbol] = tree[symbol].adapt(bit)
+		tree[symbol] = tree[symbol].adapt(-bit)
 		symbol = symbol*2 + uint(bit)
 		width, code = d.normalize(width, code)
 	}
@@ -198,7 +198,7 @@ func (d *Decoder) decodeLiteral(tree *[0x400]probability, matchByte, matchMask u
 		node := &tree[(matchMask+matchByte&matchMask+symbol)&0x3ff]
 		var bit uint32
 		width, code, bit = splitRange(width, code, *node)
-		*node = node.adapt(bit)
+		*node = node.adapt(-bit)
 		symbol = symbol*2 + bit
 		matchMask &^= matchByte ^ -bit
 		width, code = d.normalize(width, code)

@@ -8,15 +8,7 @@ import (
 	"math/bits"
 )
 
-const (
-	queueSize       = 1024
-	maxBitsPerToken = 64
-)
-
 // Encoder compresses a block from given tokens. The zero value is ready for StartBlock.
-//
-// It works in two stages. Modeling queues each bit with its probability, and range coding drains the queue in a loop
-// without unpredictable branches.
 type Encoder struct {
 	model
 	plain    []byte
@@ -26,11 +18,8 @@ type Encoder struct {
 	prices     priceTables
 	matchCount uint
 
-	// A queue entry is probability<<1 | bit. The probability of a direct bit is zero.
-	queue       [queueSize]uint16
-	queueLength uint
-	low         uint64
-	width       uint32
+	low   uint64
+	width uint32
 	// digits holds the chunk's bytes, each with a carry into its predecessor in bit 8.
 	digits     [maxChunkCompressedSize]uint16
 	digitCount int
@@ -49,7 +38,7 @@ func (e *Encoder) StartChunk(chunk Chunk) {
 	e.startChunk(chunk)
 	e.chunk = chunk
 	e.updatePrices()
-	e.low, e.width, e.queueLength = 0, math.MaxUint32, 0
+	e.low, e.width = 0, math.MaxUint32
 	e.digits[0], e.digitCount = 0, 1
 }
 
@@ -63,7 +52,6 @@ func (e *Encoder) FinishChunk(output io.Writer) error {
 		_, err := output.Write(encoded)
 		return err
 	}
-	e.drainQueue()
 	payloadSize := e.digitCount + 4
 	if payloadSize > maxChunkCompressedSize {
 		return fmt.Errorf("%w: chunk of %d compressed bytes", ErrInvalid, payloadSize)
@@ -85,140 +73,125 @@ func (e *Encoder) FinishChunk(output io.Writer) error {
 
 // Encode appends token to the chunk. The token must lie within the chunk, and its source within the block.
 func (e *Encoder) Encode(token Token) {
-	if e.queueLength > queueSize-maxBitsPerToken {
-		e.drainQueue()
-	}
 	state, positionState := e.history.State&15, e.position&e.positionMask&15
 	switch token.Kind {
 	case KindLiteral:
-		e.queueBit(&e.isMatch[state][positionState], 0)
-		e.queueLiteral(e.selectLiteralTree(e.plain, e.position, &e.history))
+		e.encodeBit(&e.isMatch[state][positionState], 0)
+		e.encodeLiteral(e.selectLiteralTree(e.plain, e.position, &e.history))
 	case KindMatch:
-		e.queueBit(&e.isMatch[state][positionState], 1)
-		e.queueBit(&e.isRep[state], 0)
-		e.queueMatchLength(&e.matchLength, token.Length, positionState)
-		e.queueDistance(token)
+		e.encodeBit(&e.isMatch[state][positionState], 1)
+		e.encodeBit(&e.isRep[state], 0)
+		e.encodeMatchLength(&e.matchLength, token.Length, positionState)
+		e.encodeDistance(token)
 		e.matchCount++
 		if e.matchCount%priceInterval == 0 {
 			e.updatePrices()
 		}
 	case KindShortRepeat:
-		e.queueBit(&e.isMatch[state][positionState], 1)
-		e.queueBit(&e.isRep[state], 1)
-		e.queueBit(&e.isRepG0[state], 0)
-		e.queueBit(&e.isRep0Long[state][positionState], 0)
+		e.encodeBit(&e.isMatch[state][positionState], 1)
+		e.encodeBit(&e.isRep[state], 1)
+		e.encodeBit(&e.isRepG0[state], 0)
+		e.encodeBit(&e.isRep0Long[state][positionState], 0)
 	default:
 		index := uint32(token.Kind - KindRepeat)
-		e.queueBit(&e.isMatch[state][positionState], 1)
-		e.queueBit(&e.isRep[state], 1)
-		e.queueBit(&e.isRepG0[state], min(index, 1))
+		e.encodeBit(&e.isMatch[state][positionState], 1)
+		e.encodeBit(&e.isRep[state], 1)
+		e.encodeBit(&e.isRepG0[state], min(index, 1))
 		if index == 0 {
-			e.queueBit(&e.isRep0Long[state][positionState], 1)
+			e.encodeBit(&e.isRep0Long[state][positionState], 1)
 		} else {
-			e.queueBit(&e.isRepG1[state], index>>1)
+			e.encodeBit(&e.isRepG1[state], index>>1)
 		}
 		if index >= 2 {
-			e.queueBit(&e.isRepG2[state], index&1)
+			e.encodeBit(&e.isRepG2[state], index&1)
 		}
-		e.queueMatchLength(&e.repeatLength, token.Length, positionState)
+		e.encodeMatchLength(&e.repeatLength, token.Length, positionState)
 	}
 	e.history.Update(token.Kind, token.Distance)
 	e.position += int(token.Length)
 }
 
-func (e *Encoder) queueBit(node *probability, bit uint32) {
-	e.storeBit(e.queueLength, node, bit)
-	e.queueLength++
-}
-
-func (e *Encoder) storeBit(queueIndex uint, node *probability, bit uint32) {
+// narrowRange encodes a bit, which bitMask has in all its bits.
+func narrowRange(low uint64, width uint32, node *probability, bitMask uint32) (newLow uint64, newWidth uint32) {
 	current := *node
-	*node = current.adapt(bit)
-	e.queue[queueIndex%queueSize] = uint16(current.value()*2 + bit)
+	*node = current.adapt(bitMask)
+	bound := width >> probabilityBits * current.value()
+	if width -= bound; bitMask == 0 {
+		width = bound
+	}
+	return low + uint64(bound&bitMask), width
 }
 
-func (e *Encoder) queueLiteral(tree *[0x400]probability, matchByte, matchMask uint32) {
+func (e *Encoder) normalize(low uint64, width uint32) (newLow uint64, newWidth uint32) {
+	if width >= minRange {
+		return low, width
+	}
+	e.digits[uint16(e.digitCount)] = uint16(low >> 24)
+	e.digitCount++
+	return uint64(uint32(low) << 8), width << 8
+}
+
+func (e *Encoder) encodeBit(node *probability, bit uint32) {
+	e.low, e.width = e.normalize(narrowRange(e.low, e.width, node, -bit))
+}
+
+func (e *Encoder) encodeLiteral(tree *[0x400]probability, matchByte, matchMask uint32) {
 	if matchMask == 0 {
-		e.queueTree(tree[:], uint32(e.plain[e.position]), 8)
+		e.encodeTree(tree[:], uint32(e.plain[e.position]), 8)
 		return
 	}
-	queueIndex := e.queueLength
-	for symbol := uint32(e.plain[e.position]) | 0x100; symbol < 0x10000; queueIndex++ {
+	low, width := e.low, e.width
+	for symbol := uint32(e.plain[e.position]) | 0x100; symbol < 0x10000; {
 		matchByte <<= 1
-		e.storeBit(queueIndex, &tree[(matchMask+matchByte&matchMask+symbol>>8)&0x3ff], symbol>>7&1)
+		node := &tree[(matchMask+matchByte&matchMask+symbol>>8)&0x3ff]
+		low, width = e.normalize(narrowRange(low, width, node, uint32(int32(symbol<<24)>>31)))
 		symbol <<= 1
 		matchMask &^= matchByte ^ symbol
 	}
-	e.queueLength = queueIndex
+	e.low, e.width = low, width
 }
 
-// queueTree queues the bitCount bits of symbol, from the highest down.
-func (e *Encoder) queueTree(tree []probability, symbol uint32, bitCount int) {
-	start := e.queueLength
-	end := start + uint(bitCount)
+// encodeTree encodes the bitCount bits of symbol, from the highest down.
+func (e *Encoder) encodeTree(tree []probability, symbol uint32, bitCount int) {
+	low, width := e.low, e.width
 	// The upper half of path is the node's index, and the lower half holds the remaining bits.
 	path := 1<<32 | uint64(symbol<<((32-bitCount)&31))
-	for queueIndex := start; queueIndex < end; queueIndex++ {
-		e.storeBit(queueIndex, &tree[path>>32], uint32(path)>>31)
+	for range bitCount {
+		low, width = e.normalize(narrowRange(low, width, &tree[path>>32], uint32(int32(path)>>31)))
 		path <<= 1
 	}
-	e.queueLength = end
+	e.low, e.width = low, width
 }
 
-func (e *Encoder) queueMatchLength(lengths *lengthModel, length uint16, positionState int) {
+func (e *Encoder) encodeMatchLength(lengths *lengthModel, length uint16, positionState int) {
 	switch value := uint32(length - MinMatchLength); {
 	case value < 8:
-		e.queueBit(&lengths.isMiddle, 0)
-		e.queueTree(lengths.low[positionState][:], value, 3)
+		e.encodeBit(&lengths.isMiddle, 0)
+		e.encodeTree(lengths.low[positionState][:], value, 3)
 	case value < 16:
-		e.queueBit(&lengths.isMiddle, 1)
-		e.queueBit(&lengths.isHigh, 0)
-		e.queueTree(lengths.middle[positionState][:], value-8, 3)
+		e.encodeBit(&lengths.isMiddle, 1)
+		e.encodeBit(&lengths.isHigh, 0)
+		e.encodeTree(lengths.middle[positionState][:], value-8, 3)
 	default:
-		e.queueBit(&lengths.isMiddle, 1)
-		e.queueBit(&lengths.isHigh, 1)
-		e.queueTree(lengths.high[:], value-16, 8)
+		e.encodeBit(&lengths.isMiddle, 1)
+		e.encodeBit(&lengths.isHigh, 1)
+		e.encodeTree(lengths.high[:], value-16, 8)
 	}
 }
 
-func (e *Encoder) queueDistance(token Token) {
+func (e *Encoder) encodeDistance(token Token) {
 	slot, footer, footerBits := splitDistance(token.Distance)
-	e.queueTree(e.slots[min(token.Length-MinMatchLength, 3)][:], slot, 6)
+	e.encodeTree(e.slots[min(token.Length-MinMatchLength, 3)][:], slot, 6)
 	reversed := uint32(bits.Reverse8(uint8(footer)))
 	if slot < firstDirectSlot {
-		e.queueTree(e.footers[slot][:], reversed>>(8-footerBits), footerBits)
+		e.encodeTree(e.footers[slot][:], reversed>>(8-footerBits), footerBits)
 		return
 	}
-	queueIndex := e.queueLength
+	low, width := e.low, e.width
 	for shift := footerBits - 1; shift >= alignBits; shift-- {
-		e.queue[queueIndex%queueSize] = uint16(footer >> (shift & 31) & 1)
-		queueIndex++
+		width >>= 1
+		low, width = e.normalize(low+uint64(width&-(footer>>(shift&31)&1)), width)
 	}
-	e.queueLength = queueIndex
-	e.queueTree(e.align[:], reversed>>(8-alignBits), alignBits)
-}
-
-func (e *Encoder) drainQueue() {
-	low, width, digitCount := e.low, e.width, e.digitCount
-	for _, entry := range e.queue[:e.queueLength] {
-		bitMask := -uint32(entry & 1)
-		bound := width >> probabilityBits * uint32(entry>>1)
-		rest := width - bound
-		if entry < 2 {
-			bound, rest = width>>1, width>>1
-		}
-		low += uint64(bound & bitMask)
-		width = bound
-		if bitMask != 0 {
-			width = rest
-		}
-		// The digit is stored in every iteration, and kept only if the range is too narrow.
-		e.digits[uint16(digitCount)] = uint16(low >> 24)
-		shiftedLow, shiftedWidth := uint64(uint32(low)<<8), width<<8
-		digitCount += int((uint64(width) - minRange) >> 63)
-		if width < minRange {
-			low, width = shiftedLow, shiftedWidth
-		}
-	}
-	e.low, e.width, e.digitCount, e.queueLength = low, width, digitCount, 0
+	e.low, e.width = low, width
+	e.encodeTree(e.align[:], reversed>>(8-alignBits), alignBits)
 }

@@ -84,9 +84,9 @@ const (
 
 func (p probability) value() uint32 { return uint32(int32(p) + probabilityHalf) }
 
-// adapt returns the probability after bit. It is LZMA's rule without a branch.
-func (p probability) adapt(bit uint32) probability {
-	return probability(int32(p) + (probabilityHalf-int32(-bit&(2*probabilityHalf-31))-int32(p))>>5)
+// adapt returns the probability after the bit that bitMask has in all its bits. It is LZMA's rule without a branch.
+func (p probability) adapt(bitMask uint32) probability {
+	return probability(int32(p) + (probabilityHalf-int32(bitMask&(2*probabilityHalf-31))-int32(p))>>5)
 }
 
 type lengthModel struct {
