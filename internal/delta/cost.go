@@ -10,12 +10,12 @@ const (
 	costPerPatchByteOfVersion1 = 330 * time.Nanosecond
 	costPerBlockByte           = 4 * time.Nanosecond
 	// Compression costs time for its output and for its input.
-	costPerCompressedByte   = 170 * time.Nanosecond
-	costPerUncompressedByte = 25 * time.Nanosecond
+	costPerCompressedByte   = 145 * time.Nanosecond
+	costPerUncompressedByte = 21 * time.Nanosecond
 	// Every form compresses the kernel modules. The block around them is nearly incompressible, which is faster.
-	costPerModuleByte           = 27 * time.Nanosecond
-	costPerModuleByteOfVersion1 = 59 * time.Nanosecond
-	costPerIncompressibleByte   = 35 * time.Nanosecond
+	costPerModuleByte           = 25 * time.Nanosecond
+	costPerModuleByteOfVersion1 = 52 * time.Nanosecond
+	costPerIncompressibleByte   = 30 * time.Nanosecond
 	// typicalCompressionRatio is the uncompressed size of a block over its compressed size.
 	typicalCompressionRatio = 5
 )

@@ -35,7 +35,7 @@ func (f *chainFinder) allocate(memory *arena.Arena, maxBlockSize int) {
 }
 
 func (f *chainFinder) startBlock(plain []byte, dictionarySize int) {
-	f.origin += len(f.plain) + 1
+	f.origin += f.insertedCount + 1
 	f.plain, f.insertedCount, f.maxDistance = plain, 0, dictionarySize
 	if len(plain) > len(f.links) {
 		f.maxDistance = min(dictionarySize, len(f.links)-2*chainBatchSize)

@@ -194,7 +194,8 @@ func (c *Coder) codeCut(cut, maxLength, symbol int, predicted prediction) int {
 	// overlap is the number of the match's last bytes that the reference's token after it could cover instead.
 	next, boundaryOffset := p.findBoundary(predicted.source, maxLength)
 	overlap, matchEnd := 0, c.position+maxLength
-	if distance := int(p.mapDistance(predicted.source+maxLength, next.Distance)); next.Length > 1 {
+	if next.Length > 1 {
+		distance := int(min(p.mapDistance(predicted.source+maxLength, next.Distance), MaxBlockSize))
 		for overlap < min(maxLength-xz.MinMatchLength, longCut, matchEnd-distance) &&
 			c.plain[matchEnd-1-overlap] == c.plain[matchEnd-1-overlap-distance] {
 			overlap++

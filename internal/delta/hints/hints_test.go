@@ -98,3 +98,27 @@ func TestReferenceOnlyChangesTheSizeOfHints(t *testing.T) {
 		t.Errorf("expected under a third of %d bytes of hints with the older version, actual %d", sizes[1], sizes[0])
 	}
 }
+
+func TestChainFinderYieldsOnlyMatchesOfItsBlock(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	var memory arena.Arena
+	defer memory.Free()
+	var f chainFinder
+	f.allocate(&memory, 1<<minWindowBits)
+	for range 200 {
+		// Zeros also follow the end of a block, and the longer blocks exceed the window.
+		plain := make([]byte, 1+random.IntN(10_000)>>random.IntN(10))
+		for range len(plain) / 8 {
+			plain[random.IntN(len(plain))] = 1
+		}
+		f.startBlock(plain, 1<<20)
+		for position := 0; position < len(plain); position += 1 + random.IntN(50) {
+			for length, distance := range f.iterateMatches(position, len(plain)) {
+				if distance-1 >= uint32(position) ||
+					xz.CountCommonPrefix(plain[position-int(distance):], plain[position:]) < length {
+					t.Fatalf("invalid match of length %d and distance %d at %d", length, distance, position)
+				}
+			}
+		}
+	}
+}
