@@ -80,7 +80,7 @@ func (s *Scheduler) offerPieces(n *neighbor) {
 			pieces = sub.blob.scarce.Difference(&sub.excluded)
 			share.size = min(share.size, int(pieces.Count())*sub.blob.PieceSize())
 		} else if d := sub.blob.download; d != nil {
-			pieces = d.stored.Difference(&sub.excluded)
+			pieces, d.relay.offeredAt = d.stored.Difference(&sub.excluded), s.now
 		}
 		offered := &sessionpb.OfferedBlob{Key: uint64(sub.blob.Key)}
 		if pieces != nil {

@@ -10,10 +10,13 @@ import (
 const (
 	// maxRelays limits the blobs that one node relays at a time.
 	maxRelays = 16
-	// relayIdleTimeout ends a relay that receives nothing.
+	// relayIdleTimeout ends a relay that neither receives nor offers a piece.
 	relayIdleTimeout = 30 * time.Second
 	// minRelayFanOut is the number of subscribers from which a relay is worth an upload of a downloader.
 	minRelayFanOut = 7
+	// A relay keeps unsent copies for relayBacklogFactor times the time in which it could get another piece.
+	// Its subscribers have already got most of those elsewhere.
+	relayBacklogFactor = 3
 )
 
 // relayState concerns a blob that this node fetches only to forward it. A relay
@@ -21,6 +24,8 @@ const (
 type relayState struct {
 	active  bool
 	sources relaySources
+	// offeredAt is when the relay last offered a piece.
+	offeredAt time.Duration
 	// isSubscribedAsCache is set from the first maintenance without a subscriber until the next one with one.
 	isSubscribedAsCache bool
 }
@@ -64,7 +69,7 @@ func (s *Scheduler) maintainRelay(d *download) {
 		}
 	}
 	isNeeded := s.maintainCaching(d) || len(d.subscriptions) > 0
-	if !isNeeded || s.uploadLimit.isRestricted() || s.now-d.progressAt > relayIdleTimeout {
+	if !isNeeded || s.uploadLimit.isRestricted() || s.now-max(d.progressAt, d.relay.offeredAt) > relayIdleTimeout {
 		s.endDownload(d, ErrRelayIdle)
 	} else if len(d.subscriptions) >= minRelayFanOut || d.isNATBlocked() {
 		s.extendRelaySources(d, downloaderSources)
@@ -103,7 +108,27 @@ func (s *Scheduler) admitRelayPiece(d *download, pieceIndex int) bool {
 	if d.isCaching() {
 		return d.request.answered && s.lacksSources(d, targetSourceCount) && s.downlink.awaitedBytes == 0
 	}
-	return d.shouldRelayPiece(pieceIndex) && s.admitFirstCopy(d, pieceIndex)
+	if !d.shouldRelayPiece(pieceIndex) {
+		return false
+	} else if d.isNATBlocked() {
+		// A blocked subscriber needs every piece, whatever the others lack.
+		return s.admitFirstCopy(d, pieceIndex)
+	}
+	return s.needsRelayPiece(d)
+}
+
+// needsRelayPiece reports whether the copies that the relay d can still send would leave its uplink idle. Each piece
+// costs another peer's upload, so the relay takes the next one only after it has sent the earlier ones to everybody.
+func (s *Scheduler) needsRelayPiece(d *download) bool {
+	u := &s.uplinks[wideAreaLink]
+	backlogTime := relayBacklogFactor * (firstCopyBacklogTime + s.downlink.pieceLatency)
+	neededCount := 1 + int(max(u.PredictRate(s.now), u.PeakRate())*backlogTime.Seconds())/d.PieceSize()
+	unsentCount := 0
+	for _, sub := range d.subscriptions {
+		// One subscriber that accepts nothing cannot stop the relay.
+		unsentCount += min(int(d.excluded.DifferenceCardinality(&sub.excluded)), (neededCount+1)/2)
+	}
+	return unsentCount <= neededCount
 }
 
 // shouldRelayPiece reports whether so many subscribers lack the piece that the relay d multiplies a source's uplink

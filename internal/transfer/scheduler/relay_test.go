@@ -139,3 +139,38 @@ func TestRelayForgetsThePiecesOfSubscribersThatFinish(t *testing.T) {
 			len(d.subscriptions), d.availability[0])
 	}
 }
+
+func TestRelayTakesNoPieceFromAPeerWhileItHasEnoughUnsentCopies(t *testing.T) {
+	r := newRecorder()
+	d := r.startRelay(60, 0)
+	r.recordPiece(d, 0)
+	r.advanceBy(2 * firstCopyTimeout)
+	if r.admitRelayPiece(d, 1) {
+		t.Errorf("%d subscribers lack piece 0: expected to decline piece 1, actual accepted", len(d.subscriptions))
+	}
+	for _, sub := range d.subscriptions[1:] {
+		sub.exclude(0)
+	}
+	if !r.admitRelayPiece(d, 1) {
+		t.Error("1 subscriber lacks piece 0: expected to accept piece 1, actual declined")
+	}
+}
+
+func TestRelayOutlastsItsIdleTimeoutOnlyWhileItOffersPieces(t *testing.T) {
+	r := newRecorder()
+	d := r.startRelay(1, 0)
+	r.advanceBy(relayIdleTimeout * 2 / 3)
+	d.markStored(0)
+	r.advanceBy(relayIdleTimeout * 2 / 3)
+	if len(r.endErrors) > 0 {
+		t.Fatalf("%v after an offer: expected no end, actual %v", relayIdleTimeout*2/3, r.endErrors)
+	}
+	r.receive(&sessionpb.Message{Answers: []*sessionpb.Answer{{}}, Progress: []*sessionpb.Progress{
+		{Key: uint64(d.Key), Excluded: &sessionpb.PieceSet{Bitmap: []byte{1}}},
+	}})
+	r.advanceBy(relayIdleTimeout * 2 / 3)
+	if len(d.subscriptions) != 1 || !slices.Equal(r.endErrors, []error{ErrRelayIdle}) {
+		t.Errorf("%v after an offer: expected 1 subscriber and %v, actual %d and %v",
+			relayIdleTimeout*4/3, ErrRelayIdle, len(d.subscriptions), r.endErrors)
+	}
+}
