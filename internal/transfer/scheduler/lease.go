@@ -68,6 +68,10 @@ func (s *Scheduler) applyLease(d *download, file discovery.FileReply) {
 	switch {
 	case file.LeaseBytes < d.Size || (file.HolderCount > 0 && !d.lease.isHolder):
 		d.lease.supplementBytes = file.LeaseBytes
+		if d.Size >= largeBlobSize && !d.isCommon() {
+			// The content server sends second copies last, so it adds only its idle capacity to that of the mirrors.
+			s.grantOriginAccess(d)
+		}
 		d.request.interval = 0
 	case !d.lease.isHolder:
 		d.lease.isHolder = true

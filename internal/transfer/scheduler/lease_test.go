@@ -58,3 +58,36 @@ func TestRenewalOfALeaseIsNoSupplementOnceTheBlobHasAHolder(t *testing.T) {
 		t.Errorf("supplement bytes: expected 0, actual %d", actual)
 	}
 }
+
+func TestSupplementOfALargeRareFileAlsoUsesTheOriginsSession(t *testing.T) {
+	blob := index.Blob{Key: 500, Size: 8 * largeBlobSize}
+	for holderCount, expected := range map[int]bool{1: true, minCommonHolderCount: false} {
+		r := newRecorder()
+		r.start(Download{Blob: blob}, discovery.FileReply{LeaseBytes: largeBlobSize, HolderCount: holderCount})
+		if actual := len(r.dialedServers) > 0; actual != expected {
+			t.Errorf("%d holders: expected a session with the origin %v, actual %v", holderCount, expected, actual)
+		}
+	}
+}
+
+func TestSupplementTakesResendsButNoFirstCopiesThatItCannotForward(t *testing.T) {
+	blob := index.Blob{Key: 500, Size: 8 * largeBlobSize}
+	for _, isFirstCopy := range []bool{false, true} {
+		r := newRecorder()
+		r.start(Download{Blob: blob}, discovery.FileReply{})
+		r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(blob.Key)}})
+		d := r.downloads.get(blob.Key)
+		d.lease.supplementBytes = largeBlobSize
+		expectedCount, actualCount := largeBlobSize/blob.PieceSize(), 0
+		if isFirstCopy {
+			expectedCount = minFirstCopyBacklog / blob.PieceSize()
+		}
+		for actualCount < largeBlobSize/blob.PieceSize() &&
+			r.admitOriginPiece(d, actualCount, acceptBudget{hasPieceSet: isFirstCopy}) {
+			actualCount++
+		}
+		if actualCount != expectedCount {
+			t.Errorf("isFirstCopy %v: expected %d admitted pieces, actual %d", isFirstCopy, expectedCount, actualCount)
+		}
+	}
+}

@@ -96,8 +96,9 @@ func (s *Scheduler) wouldOutlastSwarm(d *download) bool {
 }
 
 // admitOriginPiece reports whether to accept a piece on the origin session.
-func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int, isOriginIdle bool) bool {
-	if d.lease.supplementBytes > 0 {
+func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int, budget acceptBudget) bool {
+	// A supplement must not take the only copy of a piece to an uplink that cannot forward it.
+	if d.lease.supplementBytes > 0 && (!budget.hasPieceSet || d.request.holderCount > 0) {
 		d.lease.supplementBytes -= int64(d.PieceSize())
 		return true
 	}
@@ -106,7 +107,7 @@ func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int, isOriginIdle b
 	}
 	// A few downloaders forward slowly, and a piece that has not left the origin is lost with it.
 	return d.needsOriginResend() || s.admitFirstCopy(d, pieceIndex) ||
-		(isOriginIdle && !d.relay.active && !d.isCommon())
+		(budget.isIdle && !d.relay.active && !d.isCommon())
 }
 
 // needsOriginResend reports whether d takes every piece from the origin, even without a lease.

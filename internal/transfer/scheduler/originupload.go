@@ -16,6 +16,10 @@ const (
 	sentRecordLifetime = time.Minute
 	// originPopularityWeight doublings of a blob's size offset one doubling of its subscribers.
 	originPopularityWeight = 3
+	// originUplinkWeight applies to each doubling of a receiver's uplink, because a first copy waits there.
+	// maxOriginUplinkBonus keeps a fast receiver of a rare blob behind those of a popular one.
+	originUplinkWeight   = 1.5
+	maxOriginUplinkBonus = 4.5
 	// mirrorMissBonus ranks a blob that only the origin has above one that mirrors can also send.
 	mirrorMissBonus = 100
 	// originBackgroundPenalty ranks the first copies that a client awaits above all others.
@@ -91,7 +95,7 @@ func (sub *subscription) countUncoveredPieces() int {
 func isResending(sub *subscription) bool { return sub.asksForResend && sub.countUncoveredPieces() == 0 }
 
 // computeOriginPriority ranks index updates first. Popular blobs follow, because they need the
-// most forwarding, and then small ones. Second copies come last.
+// most forwarding, and then small ones. Fast uplinks get first copies first. Second copies come last.
 func (s *Scheduler) computeOriginPriority(sub *subscription) float64 {
 	b := sub.blob
 	priority := originPopularityWeight*math.Log2(float64(max(b.peakSubscriberCount, 1))) -
@@ -104,6 +108,8 @@ func (s *Scheduler) computeOriginPriority(sub *subscription) float64 {
 	}
 	if isResending(sub) {
 		priority -= resendPenalty
+	} else {
+		priority += min(originUplinkWeight*math.Log2(1+sub.neighbor.uploadRate/defaultUploadRate), maxOriginUplinkBonus)
 	}
 	if sub.priority == maxPriority && b.Size <= maxIndexUpdateSize {
 		priority += 2 * resendPenalty

@@ -85,3 +85,16 @@ func TestOriginRanksATinyBlobFirstWhateverUrgencyIsClaimed(t *testing.T) {
 			initialPriority, urgentPriority, tinyPriority)
 	}
 }
+
+func TestOriginPrefersAFastUplinkUnlessAnotherBlobIsMuchMorePopular(t *testing.T) {
+	r, _ := newOriginRecorder(storedBlob)
+	computePriority := func(uploadRate float64, subscriberCount int) float64 {
+		b := &blobState{pieceCount: 100, peakSubscriberCount: subscriberCount}
+		return r.computeOriginPriority(&subscription{blob: b, neighbor: &neighbor{uploadRate: uploadRate}})
+	}
+	slow, fast, popular := computePriority(250e3, 8), computePriority(maxUploadRate, 8), computePriority(250e3, 32)
+	if fast <= slow+priorityNoise || popular <= fast+priorityNoise {
+		t.Errorf("expected slow < fast < popular by more than %d, actual %.1f, %.1f and %.1f",
+			priorityNoise, slow, fast, popular)
+	}
+}
