@@ -108,6 +108,7 @@ The last column names what a later entry replaces.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [several-archives](several-archives.md) | One peer for each archive, behind one apt method | |
 | [upstream](upstream.md) | `serve` and `join`: following an archive that somebody else owns | |
 | [swarm-account](swarm-account.md) | Counting each peer's figures once, and limiting false ones | |
 | [publish-cost](publish-cost.md) | A publish that costs its change | |

@@ -29,6 +29,8 @@ join every office that uses `10.0.0.0/8`, and give their private addresses to an
 | Members count as LAN neighbors | 1.10 | 1.49 | 7.2; 9.1 with `lan` |
 | + the scheduler's rules below | 1.09 | 1.06 | 2.8; 5.7 with `lan` |
 
+The `site` run of the last row began with an earlier build of those rules. The guide has the final code on new seeds.
+
 The rules were added together, so the storm shows only their sum. Each was found by a smaller case:
 
 | Observation | Cause | Rule |

@@ -25,6 +25,7 @@ contents:
   - {dst: /etc/pkgswarm/peer.toml.d, type: dir}
   - {src: "packaging/systemd/pkgswarm-*", dst: /lib/systemd/system/}
   - {src: packaging/systemd/common.conf, dst: /lib/systemd/system/pkgswarm-.service.d/10-common.conf}
+  - {src: packaging/systemd/archive.conf, dst: /lib/systemd/system/pkgswarm-peer@.service.d/20-archive.conf}
   - {src: packaging/systemd/serve.conf, dst: /lib/systemd/system/pkgswarm-serve.service.d/20-origin.conf}
   - {src: "${STAGING_DIRECTORY}/man/*", dst: /usr/share/man/man1/, expand: true}
   - {src: "${STAGING_DIRECTORY}/doc", dst: /usr/share/doc/pkgswarm, type: tree, expand: true}

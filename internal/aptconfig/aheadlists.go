@@ -17,14 +17,23 @@ const aheadRecordPrefix = "auxfiles/pkgswarm-ahead_"
 
 // Lists is the directory of apt's package lists. It records which suites are ahead of apt's mirror.
 // Each releasePath is a path whose base name is that of a suite's release file in this directory.
-type Lists struct{ Directory string }
+type Lists struct {
+	Directory string
+	// IsExcluded, if not nil, selects the names of the lists that ListAhead and RemoveAhead ignore.
+	IsExcluded func(listName string) bool
+}
 
-// LocateLists returns the system's package lists. They are in the default directory if apt-config fails.
+// LocateLists returns the lists of the running apt, without those of other archives than the selected one.
+func (c Configuration) LocateLists(ctx context.Context) Lists {
+	return Lists{Directory: c.ListsDirectory(), IsExcluded: c.MatchOtherLists(ctx)}
+}
+
+// LocateLists is like [Configuration.LocateLists]. If apt-config fails, it returns all lists of the default directory.
 func (s System) LocateLists(ctx context.Context) Lists {
 	if configuration, err := s.ReadConfiguration(ctx); err == nil {
-		return Lists{configuration.ListsDirectory()}
+		return configuration.LocateLists(ctx)
 	}
-	return Lists{s.resolvePath(listsDirectory)}
+	return Lists{Directory: s.resolvePath(listsDirectory)}
 }
 
 // LocateList returns the path of the release file that apt uses at present.
@@ -74,7 +83,7 @@ func (l Lists) readRecord(releasePath string) (release AheadRelease, isAhead boo
 func (l Lists) listRecordedNames() (names []string) {
 	prefix := filepath.Join(l.Directory, aheadRecordPrefix)
 	for _, path := range listDirectory(filepath.Dir(prefix)) {
-		if name, isRecord := strings.CutPrefix(path, prefix); isRecord {
+		if name, isRecord := strings.CutPrefix(path, prefix); isRecord && (l.IsExcluded == nil || !l.IsExcluded(name)) {
 			names = append(names, name)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 func TestOnlyListsThatAreStillAheadAreRemoved(t *testing.T) {
-	lists := Lists{t.TempDir()}
+	lists := Lists{Directory: t.TempDir()}
 	testcheck.RequireNoError(t, os.Mkdir(filepath.Join(lists.Directory, "auxfiles"), 0o755))
 	for suite, recordedContents := range map[string][]string{
 		"ahead": {"present"}, "failed-update": {"present", "next"}, "replaced": {"earlier"}, "unrecorded": nil,

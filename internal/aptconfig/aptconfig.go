@@ -12,13 +12,14 @@ import (
 	"time"
 )
 
-// Names of the method's settings in apt's configuration.
+// Names of the settings of each archive.
 const (
-	gatewayKey        = "Acquire::pkgswarm::Gateway"
-	archiveURLsKey    = "Acquire::pkgswarm::Archive-URLs"
-	stateDirectoryKey = "Acquire::pkgswarm::State-Directory"
-	timeoutKey        = "Acquire::pkgswarm::Timeout"
+	gatewayName        = "Gateway"
+	archiveURLsName    = "Archive-URLs"
+	stateDirectoryName = "State-Directory"
 )
+
+const timeoutKey = settingsPrefix + "Timeout"
 
 const (
 	defaultTimeout   = 4 * time.Second
@@ -87,17 +88,22 @@ func (c Configuration) PeerTimeout() time.Duration {
 	return defaultTimeout
 }
 
-// Settings returns the settings that [System.Enable] wrote.
-func (c Configuration) Settings() Settings {
+// Settings returns the settings that [System.Enable] wrote for the selected archive.
+func (c Configuration) Settings() Settings { return c.lookupSettings(c.Lookup(SelectionKey)) }
+
+func (c Configuration) lookupSettings(archiveName string) Settings {
 	return Settings{
-		GatewayAddress: c.Lookup(gatewayKey),
-		ArchiveURLs:    strings.Fields(c.Lookup(archiveURLsKey)),
-		StateDirectory: c.Lookup(stateDirectoryKey),
+		Name:           archiveName,
+		GatewayAddress: c.Lookup(formatSettingKey(archiveName, gatewayName)),
+		ArchiveURLs:    strings.Fields(c.Lookup(formatSettingKey(archiveName, archiveURLsName))),
+		StateDirectory: c.Lookup(formatSettingKey(archiveName, stateDirectoryName)),
 	}
 }
 
 // Settings tells the method which peer to use for which sources.
 type Settings struct {
+	// Name is empty for the default archive.
+	Name string
 	// GatewayAddress is the peer's HOST:PORT.
 	GatewayAddress string
 	ArchiveURLs    ArchiveURLs

@@ -16,7 +16,7 @@ func TestListsOfTheSandboxUserAreRepairedOrDeleted(t *testing.T) {
 	const prefix, content = listsDirectory + "/mirror.example_dists_s_", "Package: a\n"
 	for name, repair := range map[string]func(System) error{
 		"enable":  func(s System) error { _, err := s.Enable("/usr/bin/pkgswarm", testSettings); return err },
-		"disable": func(s System) error { _, err := s.Disable(); return err },
+		"disable": func(s System) error { _, err := s.Disable("/usr/bin/pkgswarm"); return err },
 	} {
 		t.Run(name, func(t *testing.T) {
 			system := System{Root: t.TempDir()}

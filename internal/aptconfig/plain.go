@@ -64,7 +64,12 @@ func (s System) removePlainPackages() {
 
 // FormatListPrefix returns the start of the names that apt gives to the lists of a source's suite.
 func FormatListPrefix(repositoryURI, suite string) string {
+	suitePath := "dists/" + strings.NewReplacer("+", "%2b", "~", "%7e").Replace(suite) + "/"
+	return formatSourcePrefix(repositoryURI) + FormatListName(suitePath)
+}
+
+// formatSourcePrefix returns the start of the names of all lists of a source. repositoryURI ends with a slash.
+func formatSourcePrefix(repositoryURI string) string {
 	_, location, _ := strings.Cut(RemoveCredentials(repositoryURI), ":")
-	location = strings.NewReplacer("[", "", "]", "").Replace(strings.TrimPrefix(location, "//"))
-	return FormatListName(location + "dists/" + strings.NewReplacer("+", "%2b", "~", "%7e").Replace(suite) + "/")
+	return FormatListName(strings.NewReplacer("[", "", "]", "").Replace(strings.TrimPrefix(location, "//")))
 }

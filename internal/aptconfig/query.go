@@ -36,7 +36,7 @@ type IndexTarget struct {
 // ReadConfiguration returns apt's effective configuration.
 func (s System) ReadConfiguration(ctx context.Context) (Configuration, error) {
 	items, err := s.runQuery(ctx, "apt-config", "dump", "--no-empty", "--format=%F=%V%n")
-	return ParseConfiguration(items), err
+	return ParseConfiguration(items).SelectArchive(s.ArchiveName), err
 }
 
 // ListIndexTargets returns the indexes of every source.

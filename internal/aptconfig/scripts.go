@@ -16,6 +16,9 @@ const (
 	HoldMarkerName = "apt-hold"
 )
 
+// listURLsName is a file beside each archive's copy. Each line is a URL of its withdrawn hashes.
+const listURLsName = "withdrawn-list-urls"
+
 // Names of the scripts, besides a launcher for each of launchedMethods.
 const (
 	functionsName   = "functions"
@@ -58,15 +61,21 @@ var (
 )
 
 // writeScripts writes the functions first, because the other scripts source them. No argument may have a quote.
-func (s System) writeScripts(programPath, stateDirectory string, withdrawnListURLs []string) error {
+func (s System) writeScripts(programPath string, archives []Settings) error {
+	var directories string
+	for _, archive := range archives {
+		copyDirectory := System{Root: s.Root, ArchiveName: archive.Name}.LocateCopy()
+		directories += archive.StateDirectory + "\n" + copyDirectory + "\n"
+	}
 	writeScript := func(name, template string, method launchedMethod) error {
 		printCapabilities := "'/usr/lib/apt/methods/" + method.scheme + "' </dev/null"
 		if method.capabilities != "" {
 			printCapabilities = "echo '" + method.capabilities + "'"
 		}
 		script := strings.NewReplacer(
-			"@PROGRAM@", programPath, "@STATE_DIRECTORY@", stateDirectory, "@SCRIPT_DIRECTORY@", s.LocateScripts(),
-			"@CACHE_DIRECTORY@", s.resolvePath(cacheDirectory), "@LIST_URLS@", strings.Join(withdrawnListURLs, "\n"),
+			"@PROGRAM@", programPath, "@ARCHIVE_DIRECTORIES@", directories,
+			"@SCRIPT_DIRECTORY@", s.resolvePath(launcherDirectory),
+			"@CACHE_DIRECTORY@", s.resolvePath(cacheDirectory), "@LIST_URLS@", listURLsName,
 			"@WITHDRAWN_LIST@", WithdrawnListName, "@HOLD_MARKER@", HoldMarkerName,
 			"@RECORD_SUFFIX@", PlainRecordSuffix,
 			"@SCHEME@", method.scheme, "@PRINT_CAPABILITIES@", printCapabilities,

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -43,6 +41,8 @@ var schemes = []string{"http", "https"}
 type System struct {
 	// Root is the absolute value of apt's Dir setting, usually "/".
 	Root string
+	// ArchiveName selects one of the archives. It is empty for the default one.
+	ArchiveName string
 }
 
 // FindSystem returns the system whose dpkg status file is at statusPath.
@@ -106,22 +106,32 @@ func (s System) resolvePath(elements ...string) string {
 	return filepath.Join(s.Root, filepath.Join(elements...))
 }
 
-// Enable makes apt start the pkgswarm binary at programPath as its methods and hooks. Where that cannot start,
-// the scripts fetch the withdrawn hashes from withdrawnListURLs. It is idempotent, and returns the paths of
-// the sources files that it restored.
+// Enable makes apt start the pkgswarm binary at programPath as its methods and hooks, and use settings for the
+// selected archive. Where the binary cannot start, the scripts fetch the withdrawn hashes from withdrawnListURLs.
+// It is idempotent, and returns the paths of the sources files that it restored.
 func (s System) Enable(
 	programPath string, settings Settings, withdrawnListURLs ...string,
 ) (restoredPaths []string, err error) {
-	content, err := s.formatSettings(programPath, settings)
+	defer s.lockSettings()()
+	archives, err := s.readOtherArchives()
 	if err != nil {
 		return nil, err
 	}
-	encoder := strings.NewReplacer("'", "%27", "\n", "%0A")
-	var encodedURLs []string
-	for _, listURL := range withdrawnListURLs {
-		encodedURLs = append(encodedURLs, encoder.Replace(RemoveCredentials(listURL)))
+	settings.Name = s.ArchiveName
+	archives = append(archives, settings)
+	slices.SortFunc(archives, func(a, b Settings) int { return cmp.Compare(a.Name, b.Name) })
+	content, err := s.formatSettings(programPath, archives)
+	if err != nil {
+		return nil, err
 	}
-	if err := s.writeScripts(programPath, settings.StateDirectory, encodedURLs); err != nil {
+	var lines string
+	for _, listURL := range withdrawnListURLs {
+		lines += strings.ReplaceAll(RemoveCredentials(listURL), "\n", "%0A") + "\n"
+	}
+	if err := writePublicFile(filepath.Join(s.LocateCopy(), listURLsName), lines, 0o644); err != nil {
+		return nil, err
+	}
+	if err := s.writeScripts(programPath, archives); err != nil {
 		return nil, err
 	}
 	if err := writePublicFile(s.resolvePath(settingsPath), content, 0o644); err != nil {
@@ -130,15 +140,57 @@ func (s System) Enable(
 	return s.repairEarlierChanges()
 }
 
-// LocateScripts returns the directory of the scripts that [System.Enable] writes.
-func (s System) LocateScripts() string { return s.resolvePath(launcherDirectory) }
+// LocateCopy returns the directory in which apt keeps its copy of the selected archive's hold and withdrawals.
+// [System.Enable] creates it.
+func (s System) LocateCopy() string {
+	if s.ArchiveName == "" {
+		return s.resolvePath(launcherDirectory)
+	}
+	return s.resolvePath(launcherDirectory, "archives", s.ArchiveName)
+}
 
-// LocateScripts is like [System.LocateScripts], for the system of the running apt.
-func (c Configuration) LocateScripts() string { return System{Root: c.Lookup("Dir")}.LocateScripts() }
+// LocateCopy is like [System.LocateCopy], for the system of the running apt.
+func (c Configuration) LocateCopy() string {
+	return System{Root: c.Lookup("Dir"), ArchiveName: c.Lookup(SelectionKey)}.LocateCopy()
+}
 
-// Disable removes what [System.Enable] wrote. It is idempotent, and returns the
-// paths of the sources files that it restored.
-func (s System) Disable() (restoredPaths []string, err error) {
+// Disable removes what [System.Enable] wrote for the selected archive. The other archives then use the binary at
+// programPath. It is idempotent, and returns the paths of the sources files that it restored.
+func (s System) Disable(programPath string) (restoredPaths []string, err error) {
+	defer s.lockSettings()()
+	archives, err := s.readOtherArchives()
+	if err != nil {
+		return nil, err
+	}
+	if len(archives) == 0 {
+		return s.removeFiles()
+	}
+	content, err := s.formatSettings(programPath, archives)
+	if err != nil {
+		return nil, err
+	}
+	if err := writePublicFile(s.resolvePath(settingsPath), content, 0o644); err != nil {
+		return nil, err
+	}
+	if err := s.writeScripts(programPath, archives); err != nil {
+		return nil, err
+	}
+	if s.ArchiveName != "" {
+		return nil, removeInOrder(s.LocateCopy())
+	}
+	for _, name := range []string{HoldMarkerName, OverridesName, WithdrawnListName, listURLsName} {
+		err = cmp.Or(err, removeInOrder(filepath.Join(s.LocateCopy(), name)))
+	}
+	return nil, err
+}
+
+// DisableAll is like [System.Disable] for every archive.
+func (s System) DisableAll() (restoredPaths []string, err error) {
+	defer s.lockSettings()()
+	return s.removeFiles()
+}
+
+func (s System) removeFiles() (restoredPaths []string, err error) {
 	s.removePlainPackages()
 	if err := removeInOrder(s.resolvePath(settingsPath), s.resolvePath(launcherDirectory)); err != nil {
 		return nil, err
@@ -152,52 +204,13 @@ func (s System) repairEarlierChanges() (restoredPaths []string, err error) {
 	return restoredPaths, errors.Join(err, repairLists(s.resolvePath(listsDirectory), s.resolvePath(cacheDirectory)))
 }
 
-func (s System) formatSettings(programPath string, settings Settings) (string, error) {
-	address := settings.GatewayAddress
-	parsed, err := url.Parse("//" + address)
-	if err != nil || parsed.Host != address || parsed.Hostname() == "" || parsed.Port() == "" {
-		return "", fmt.Errorf("gateway address %q: expected HOST:PORT", address)
-	}
-	var archiveURLs []string
-	for _, archiveURL := range settings.ArchiveURLs {
-		archiveURLs = append(archiveURLs, RemoveCredentials(archiveURL)) // The file is world-readable.
-	}
-	slices.Sort(archiveURLs)
-	for _, value := range append([]string{s.Root, programPath, address, settings.StateDirectory}, archiveURLs...) {
-		if strings.ContainsAny(value, "'\"\n") {
-			return "", fmt.Errorf("%q: apt's configuration cannot hold a quote or a newline", value)
-		}
-	}
-
-	content := "// Written by \"pkgswarm apt enable\", and removed by \"pkgswarm apt disable\".\n"
-	addSetting := func(name string, value any) { content += fmt.Sprintf("%s \"%v\";\n", name, value) }
-	for _, method := range launchedMethods {
-		addSetting(formatMethodKey(method.scheme), s.resolvePath(launcherDirectory, method.scheme))
-	}
-	formatHook := func(name string) string {
-		return fmt.Sprintf("[ ! -x '%[1]s' ] || '%[1]s'", s.resolvePath(launcherDirectory, name))
-	}
-	addSetting("APT::Update::Pre-Invoke::", formatHook(updateHookName)+" before")
-	addSetting("APT::Update::Post-Invoke::", formatHook(updateHookName)+" after")
-	addSetting("DPkg::Pre-Install-Pkgs::", hookFirstWord+" && "+formatHook(installHookName))
-	addSetting("DPkg::Tools::Options::"+hookFirstWord+"::Version", 2)
-	addSetting("DPkg::Post-Invoke::", formatHook(cleanupHookName))
-	for _, setting := range plainListSettings {
-		addSetting(plainListKey+"::"+setting[0], setting[1])
-	}
-	addSetting("Acquire::Max-Pipeline-Depth", MaxPipelineDepth)
-	addSetting(gatewayKey, address)
-	addSetting(archiveURLsKey, strings.Join(slices.Compact(archiveURLs), " "))
-	addSetting(stateDirectoryKey, settings.StateDirectory)
-	return content, nil
-}
-
 func formatMethodKey(scheme string) string { return "Dir::Bin::Methods::" + scheme }
 
 // State describes how a system uses the peer.
 type State struct {
-	// Settings is zero unless pkgswarm is enabled.
+	// Settings has only the Name unless the selected archive is enabled.
 	Settings
+	OtherArchives []Settings
 	// HasLegacySources reports whether Settings comes from the rewritten sources of release 0.1.0.
 	HasLegacySources bool
 	// BypassedSchemes lists the schemes for which apt does not start pkgswarm.
@@ -216,11 +229,13 @@ func (s System) ReadState(ctx context.Context) (State, error) {
 	if err != nil {
 		return State{}, err
 	}
-	state := State{Settings: configuration.Settings()}
+	state := State{Settings: configuration.Settings(), OtherArchives: configuration.listOtherArchives()}
 	for _, list := range s.readLegacyLists() {
 		state.HasLegacySources = true
-		state.GatewayAddress = cmp.Or(state.GatewayAddress, list.gatewayAddress)
-		state.ArchiveURLs = append(state.ArchiveURLs, list.originalURI)
+		if s.ArchiveName == "" {
+			state.GatewayAddress = cmp.Or(state.GatewayAddress, list.gatewayAddress)
+			state.ArchiveURLs = append(state.ArchiveURLs, list.originalURI)
+		}
 	}
 	for _, scheme := range schemes {
 		if configuration.Lookup(formatMethodKey(scheme)) != s.resolvePath(launcherDirectory, scheme) {
@@ -235,7 +250,7 @@ func (s System) ReadState(ctx context.Context) (State, error) {
 	return state, nil
 }
 
-var launcherProgramPattern = regexp.MustCompile(`(?m)^\[ -x '([^']+)' \]`)
+var launcherProgramPattern = regexp.MustCompile(`\[ -x '([^']+)' \]`)
 
 // FindMissingProgram returns the path of the pkgswarm binary that the launchers name, or "" if they can run it.
 func (s System) FindMissingProgram() (programPath string) {

@@ -70,7 +70,7 @@ func TestDisableRestoresEveryByteOfLegacySources(t *testing.T) {
 			writeTestFile(t, system, sourcesPath, strings.ReplaceAll(test.switched, "@", listURI))
 			writeTestFile(t, system, filepath.Join(listsDirectory, formatListPrefix(listURI)+"s_InRelease"), "list")
 			for range 2 {
-				_, err := system.Disable()
+				_, err := system.Disable("/usr/bin/pkgswarm")
 				testcheck.RequireNoError(t, err)
 			}
 			expectContent(t, system.resolvePath(sourcesPath), strings.ReplaceAll(test.expected, "@", mirrorURL))
@@ -92,7 +92,7 @@ func FuzzDisablePreservesUneditedSources(f *testing.F) {
 		for _, path := range paths {
 			writeTestFile(t, system, path, content)
 		}
-		_, err := system.Disable()
+		_, err := system.Disable("/usr/bin/pkgswarm")
 		testcheck.RequireNoError(t, err)
 		for _, path := range paths {
 			expectContent(t, system.resolvePath(path), content)
@@ -104,7 +104,7 @@ func TestDisableKeepsLegacySettingsWhileASourceCannotBeRestored(t *testing.T) {
 	system, listURI := createLegacySystem(t, "")
 	writeTestFile(t, system, "etc/apt/sources.list", "deb "+listURI+" s main\n")
 	testcheck.RequireNoError(t, os.WriteFile(strings.TrimPrefix(listURI, mirrorListScheme), nil, 0o644))
-	if _, err := system.Disable(); err == nil || !strings.Contains(err.Error(), listURI) {
+	if _, err := system.Disable("/usr/bin/pkgswarm"); err == nil || !strings.Contains(err.Error(), listURI) {
 		t.Errorf("expected an error that names %s, actual %v", listURI, err)
 	}
 	expectContent(t, system.resolvePath(legacySettingsPath), "")

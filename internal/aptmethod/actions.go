@@ -2,6 +2,7 @@ package aptmethod
 
 import (
 	"os"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/aptmethod/child"
@@ -10,7 +11,9 @@ import (
 
 // startDownload makes the first request for d.
 func (m *method) startDownload(d *download) {
-	m.withdrawals.Start(d.describeFile())
+	for archiveName, check := range m.withdrawals {
+		check.Start(m.describeFile(d, archiveName))
+	}
 	switch {
 	case m.restorePlainFile(d):
 		go m.reportDone(d)
@@ -30,7 +33,7 @@ func (m *method) startDownload(d *download) {
 	case d.Path == "" || d.SHA256 == "":
 		m.applyEvent(d, eventFailed) // The peer needs both.
 	default:
-		m.transfers.scheduleTransfer(peerSource, func() { m.gateway.downloads <- d })
+		m.transfers.scheduleTransfer(m.identifyPeerSource(), func() { m.gateway.downloads <- d })
 	}
 }
 
@@ -78,7 +81,7 @@ func (m *method) applyEvent(d *download, result event) {
 
 // repeatAtPeer queues d for the peer without blocking.
 func (m *method) repeatAtPeer(d *download) {
-	m.transfers.scheduleTransfer(peerSource, func() { m.gateway.repeatDownload(d) })
+	m.transfers.scheduleTransfer(m.identifyPeerSource(), func() { m.gateway.repeatDownload(d) })
 }
 
 // handlePeerResult passes the result of a request to the peer to the owner of d.
@@ -156,13 +159,15 @@ func (m *method) failPermanently(d *download) {
 
 // refuseWithdrawn fails d if it is withdrawn, and reports whether it did. contentPath is "" before the download.
 func (m *method) refuseWithdrawn(d *download, contentPath string) bool {
-	file := d.describeFile()
-	file.ContentPath = contentPath
-	reason, isWithdrawn := m.withdrawals.FindWithdrawal(file)
-	if isWithdrawn {
-		m.reportWithdrawal(d, reason)
+	for archiveName, check := range m.withdrawals {
+		file := m.describeFile(d, archiveName)
+		file.ContentPath = contentPath
+		if reason, isWithdrawn := check.FindWithdrawal(file); isWithdrawn {
+			m.reportWithdrawal(d, reason)
+			return true
+		}
 	}
-	return isWithdrawn
+	return false
 }
 
 func (m *method) reportWithdrawal(d *download, reason string) {
@@ -172,15 +177,17 @@ func (m *method) reportWithdrawal(d *download, reason string) {
 
 // refuseHeld answers d if a hold keeps it from apt, and reports whether it did. contentPath is "" before the download.
 func (m *method) refuseHeld(d *download, contentPath string) bool {
-	isPeerOnHold := m.gateway.isPeerOnHold.Load()
-	if m.gateway.hasResponse.Load() && !isPeerOnHold {
-		return false // The peer overrules a record that is unreadable or outdated.
-	}
-	answers := m.hold.FindRefusal(d.acquire, contentPath, isPeerOnHold)
-	for _, answer := range answers {
-		m.sendToApt(d, answer)
-	}
-	return len(answers) > 0
+	return slices.ContainsFunc(m.holdOwners, func(owner *method) bool {
+		isPeerOnHold := owner.gateway.isPeerOnHold.Load()
+		if owner.gateway.hasResponse.Load() && !isPeerOnHold {
+			return false // The peer overrules a record that is unreadable or outdated.
+		}
+		answers := owner.hold.FindRefusal(d.acquire, contentPath, isPeerOnHold)
+		for _, answer := range answers {
+			m.sendToApt(d, answer)
+		}
+		return len(answers) > 0
+	})
 }
 
 // sendToApt sends message, which is about d, under the URI that apt knows.

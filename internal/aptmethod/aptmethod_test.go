@@ -15,7 +15,6 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
-	"pkgswarm/internal/aptmethod/hold"
 	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/testing/testcheck"
 )
@@ -42,7 +41,8 @@ func TestOnlyAPassedHealthCheckExtendsTheWaitForASlowPeer(t *testing.T) {
 	defer gateway.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	client := gatewayClient{address: gateway.Listener.Addr().String(), timeout: time.Millisecond}
+	client := gatewayClient{timeout: time.Millisecond}
+	client.settings.GatewayAddress = gateway.Listener.Addr().String()
 	client.runHealthChecks(ctx, idleTimeoutConn{Conn: deadlineConn{onDeadline: cancel}})
 	if actual := checkCount.Load(); actual != firstPassedCheck {
 		t.Errorf("checks before the first extension: expected %d, actual %d", firstPassedCheck, actual)
@@ -69,7 +69,8 @@ func TestInvalidResponseIsNeitherKeptNorReportedAsDone(t *testing.T) {
 			ContentLength: int64(len(test.body)), Body: io.NopCloser(strings.NewReader(test.body)),
 		}
 		d := &download{Request: aptprotocol.Request{SHA256: test.expectedHash}, acquire: acquire}
-		_, err := newMethod("http", "", &toApt, child.NewClient(io.Discard)).readResponse(d, response)
+		m := newProcess("http", "", &toApt, child.NewClient(io.Discard)).methods[aptconfig.NoArchive]
+		_, err := m.readResponse(d, response)
 		entries, _ := os.ReadDir(directory)
 		if err == nil || len(entries) > 0 || strings.Contains(toApt.String(), child.StatusDone) {
 			t.Errorf("%s: expected only an error, actual error %v, files %v, messages %q", name, err, entries, &toApt)
@@ -90,15 +91,25 @@ func TestHoldKeepsEveryUnhashedIndexOfTheArchiveFromTheStockMethod(t *testing.T)
 		{"http://vendor.example/", "http://vendor.example/dists/s/InRelease", false},
 	} {
 		var toStockMethod strings.Builder
-		m := newMethod("http", "", io.Discard, child.NewClient(&toStockMethod))
-		m.hold = hold.Read(aptconfig.ParseConfiguration([]string{
-			"Acquire::pkgswarm::Archive-URLs=http://mirror.example " + listURI,
-			"Acquire::pkgswarm::State-Directory=" + stateDirectory,
-		}))
-		m.handleAptMessage(child.NewMessage(child.StatusAcquire, test.uri).WithHeader("Index-File", "true").
+		firstMessage := child.Message(child.StatusConfiguration+"\n").
+			WithHeader("Config-Item", "Acquire::pkgswarm::Archive-URLs=http://mirror.example "+listURI).
+			WithHeader("Config-Item", "Acquire::pkgswarm::State-Directory="+stateDirectory)
+		p := newProcess("http", firstMessage, io.Discard, child.NewClient(&toStockMethod))
+		p.dispatchAptMessage(child.NewMessage(child.StatusAcquire, test.uri).WithHeader("Index-File", "true").
 			WithHeader("Target-Repo-URI", test.repositoryURI))
 		if isHeld := toStockMethod.Len() == 0; isHeld != test.isHeld {
 			t.Errorf("%s is held: expected %t, actual %t", test.uri, test.isHeld, isHeld)
+		}
+	}
+}
+
+func TestUnusableMarkerCoversOneArchive(t *testing.T) {
+	marker, err := createUnusableMarker("company")
+	testcheck.RequireNoError(t, err)
+	defer marker.Close()
+	for archiveName, expected := range map[string]bool{"company": true, "vendor": false, "": false} {
+		if actual := hasUnusableMarker(archiveName); actual != expected {
+			t.Errorf("archive %q is marked: expected %t, actual %t", archiveName, expected, actual)
 		}
 	}
 }

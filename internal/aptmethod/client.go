@@ -33,7 +33,7 @@ var errReleaseRefused = errors.New("the peer refused a release file")
 
 // gatewayClient pipelines downloads on one connection, so that the peer learns apt's whole list at once.
 type gatewayClient struct {
-	address string
+	settings aptconfig.Settings
 	// timeout limits the time in which the peer sends no data and passes no health check.
 	timeout   time.Duration
 	downloads chan *download
@@ -64,7 +64,7 @@ func (c *gatewayClient) handleFailure(d *download) { c.handleResult(d, eventFail
 func (c *gatewayClient) runDownloads(ctx context.Context) {
 	for !c.isDisabled {
 		first := <-c.downloads
-		if hasUnusableMarker() {
+		if hasUnusableMarker(c.settings.Name) {
 			c.handleFailure(first)
 			break
 		}
@@ -72,7 +72,7 @@ func (c *gatewayClient) runDownloads(ctx context.Context) {
 			break
 		}
 	}
-	if marker, err := createUnusableMarker(); err == nil {
+	if marker, err := createUnusableMarker(c.settings.Name); err == nil {
 		defer marker.Close()
 	}
 	for d := range c.downloads {
@@ -82,7 +82,7 @@ func (c *gatewayClient) runDownloads(ctx context.Context) {
 
 // useConnection handles first and later downloads until the connection fails. It reports whether to reconnect.
 func (c *gatewayClient) useConnection(ctx context.Context, first *download) (isUsable bool) {
-	socket, err := net.DialTimeout("tcp", c.address, c.timeout)
+	socket, err := net.DialTimeout("tcp", c.settings.GatewayAddress, c.timeout)
 	if err != nil {
 		c.handleFailure(first)
 		return false
@@ -115,10 +115,11 @@ func (c *gatewayClient) sendRequests(
 	ctx context.Context, output io.Writer, challenge string, next *download, unanswered chan *download,
 ) {
 	defer close(unanswered)
-	packageCount, estimateSpace := 0, sync.OnceValue(c.installation.estimateSpace)
+	computeSpace := func() int64 { return c.installation.estimateSpace(c.settings.StateDirectory) }
+	packageCount, estimateSpace := 0, sync.OnceValue(computeSpace)
 	for extraHeader := aptprotocol.ChallengeHeader + ": " + challenge + "\r\n"; ; extraHeader = "" {
 		if newCount := c.installation.waitForBatch(packageCount); newCount != packageCount {
-			packageCount, estimateSpace = newCount, sync.OnceValue(c.installation.estimateSpace)
+			packageCount, estimateSpace = newCount, sync.OnceValue(computeSpace)
 		}
 		request := next.Request
 		switch {
@@ -136,7 +137,7 @@ func (c *gatewayClient) sendRequests(
 		next.Plain = request.Plain
 		unanswered <- next
 		// If the write fails, so does the read of the response.
-		fmt.Fprintf(output, "GET %s HTTP/1.1\r\nHost: %s\r\n%s\r\n", target, c.address, extraHeader)
+		fmt.Fprintf(output, "GET %s HTTP/1.1\r\nHost: %s\r\n%s\r\n", target, c.settings.GatewayAddress, extraHeader)
 		select {
 		case <-ctx.Done():
 			return
@@ -193,7 +194,7 @@ func (c *gatewayClient) runHealthChecks(ctx context.Context, connection idleTime
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			if aptprotocol.CheckHealth(ctx, c.address) == nil {
+			if aptprotocol.CheckHealth(ctx, c.settings.GatewayAddress) == nil {
 				connection.extendDeadline()
 			}
 		}

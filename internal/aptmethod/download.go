@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"pkgswarm/internal/aptmethod/child"
-	"pkgswarm/internal/aptmethod/withdrawal"
 	"pkgswarm/internal/format/aptprotocol"
 )
 
@@ -78,14 +77,6 @@ func (d *download) packageSize() int64 {
 	}
 	size, _ := strconv.ParseInt(d.acquire.LookupValue("Expected-Checksum-FileSize"), 10, 64)
 	return size
-}
-
-func (d *download) describeFile() withdrawal.File {
-	file := withdrawal.File{Acquire: d.acquire, SHA256: d.SHA256}
-	if !d.isAtServer() {
-		file.Path = d.Path
-	}
-	return file
 }
 
 // isMismatch reports whether done, a message of apt's own method, has another hash than apt expects.

@@ -3,12 +3,14 @@ package aptmethod
 import "sync"
 
 // transferSource names a process that applies apt's whole Dl-Limit to its own transfers.
-type transferSource int
+// It is the gateway address of a peer, or childSource.
+type transferSource string
 
-const (
-	peerSource transferSource = iota
-	childSource
-)
+const childSource transferSource = ""
+
+func (m *method) identifyPeerSource() transferSource {
+	return transferSource(m.settings.GatewayAddress)
+}
 
 // transferScheduler lets one source transfer at a time, so that Dl-Limit applies to the sum. No running transfer
 // waits for another source: a download that changes its source queues a new transfer. It is safe for concurrent use.

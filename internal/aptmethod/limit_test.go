@@ -10,6 +10,7 @@ import (
 
 func TestTransferSchedulerRunsOneSourceAtATime(t *testing.T) {
 	testcheck.RunInBubble(t, func(t *testing.T) {
+		const peerSource transferSource = "127.0.0.1:9977"
 		scheduler := transferScheduler{isEnabled: true}
 		var started []int
 		for transferIndex, source := range []transferSource{

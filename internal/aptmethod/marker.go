@@ -5,21 +5,27 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
-func formatMarkerAddress() string { return fmt.Sprint("@pkgswarm-unusable-", os.Getppid()) }
+func formatMarkerAddress(archiveName string) string {
+	return strings.TrimSuffix(fmt.Sprint("@pkgswarm-unusable-", os.Getppid(), "-", archiveName), "-")
+}
 
-// createUnusableMarker tells apt's other methods, one for each host, not to wait for the peer again.
-func createUnusableMarker() (io.Closer, error) { return net.Listen("unix", formatMarkerAddress()) }
+// createUnusableMarker tells apt's other methods, one for each host, not to wait for an archive's peer again.
+func createUnusableMarker(archiveName string) (io.Closer, error) {
+	return net.Listen("unix", formatMarkerAddress(archiveName))
+}
 
 // hasUnusableMarker reports whether a method of the same apt has created the marker.
-func hasUnusableMarker() bool {
+func hasUnusableMarker(archiveName string) bool {
 	socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return false
 	}
 	defer unix.Close(socket)
-	return unix.Connect(socket, &unix.SockaddrUnix{Name: formatMarkerAddress()}) == nil && isSiblingSocket(socket)
+	address := &unix.SockaddrUnix{Name: formatMarkerAddress(archiveName)}
+	return unix.Connect(socket, address) == nil && isSiblingSocket(socket)
 }

@@ -14,18 +14,17 @@ import (
 	"io"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
 	"pkgswarm/internal/aptmethod/hold"
 	"pkgswarm/internal/aptmethod/plain"
-	"pkgswarm/internal/aptmethod/withdrawal"
 	"pkgswarm/internal/format/aptprotocol"
 )
 
-// method is the state of one process. Its goroutines end with the process.
+// method handles the requests for one archive, or those for all other repositories.
 type method struct {
+	*process
 	child.Fetcher
 	scheme        string
 	configuration aptconfig.Configuration
@@ -36,21 +35,14 @@ type method struct {
 	firstMessage child.Message
 	// requestTemplate has the fields that all requests share.
 	requestTemplate aptprotocol.Request
-	toApt           *aptQueue
-	// child is apt's own method for scheme.
-	child *child.Client
-	// credentialChildren have opened auth.conf. They make the requests that apt has not asked for.
-	credentialChildren *child.Pool
-	gateway            *gatewayClient
-	withdrawals        *withdrawal.Check
-	hold               hold.Hold
-	plainLists         *plain.Lists
+	gateway         *gatewayClient
+	hold            hold.Hold
+	// holdOwners has the methods whose holds apply to this one's requests, starting with itself.
+	holdOwners []*method
+	plainLists *plain.Lists
 
 	serverProbe serverProbe
-	transfers   transferScheduler
 	outage      outageTimer
-	// uncompressedSize is the total size of the uncompressed indexes that apt has received from this process.
-	uncompressedSize atomic.Int64
 	// transientFailureCounts maps the URI of a release file to an *atomic.Int64.
 	transientFailureCounts sync.Map
 	// listAheadReleases reads the records at its first call.
@@ -79,12 +71,12 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The children start with this process's privileges, to open auth.conf before they drop them.
-	process, err := child.StartProcess(configuration, scheme)
+	childProcess, err := child.StartProcess(configuration, scheme)
 	if err != nil {
 		return err
 	}
-	defer process.Stop()
-	client := child.NewClient(process.Input)
+	defer childProcess.Stop()
+	client := child.NewClient(childProcess.Input)
 	client.WriteMessage(firstMessage)
 	dropPrivileges := func() error { return child.DropPrivileges(configuration.Lookup("APT::Sandbox::User")) }
 
@@ -92,34 +84,37 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 		_ = dropPrivileges() // fakeroot lets only the child change its user.
 		list := &listMethod{configuration: configuration, child: client, toApt: output}
 		go child.HandleMessages(fromApt, list.handleAptMessage, cancel)
-		go child.HandleMessages(process.Output, list.handleChildMessage, cancel)
+		go child.HandleMessages(childProcess.Output, list.handleChildMessage, cancel)
 		<-ctx.Done()
 		return nil
 	}
-	m := newMethod(scheme, firstMessage, output, client)
-	defer m.withdrawals.Close()
-	defer m.gateway.progress.remove()
-	defer m.credentialChildren.Stop()
-	if m.usesHTTP() {
-		if err := m.credentialChildren.LoadCredentials(); err != nil {
+	p := newProcess(scheme, firstMessage, output, client)
+	defer p.close()
+	if isHTTPScheme(scheme) {
+		if err := p.credentialChildren.LoadCredentials(); err != nil {
 			return err
 		}
 	}
 	// Outside the sandbox, this process reads no network data.
-	m.gateway.isDisabled = dropPrivileges() != nil
-	go m.gateway.runDownloads(ctx)
-	go child.HandleMessages(fromApt, m.handleAptMessage, cancel)
-	go child.HandleMessages(process.Output, m.handleChildMessage, cancel)
+	isOutsideSandbox := dropPrivileges() != nil
+	for _, archive := range p.archives {
+		gateway := p.methods[archive.Name].gateway
+		gateway.isDisabled = isOutsideSandbox
+		go gateway.runDownloads(ctx)
+	}
+	go child.HandleMessages(fromApt, p.dispatchAptMessage, cancel)
+	go child.HandleMessages(childProcess.Output, p.handleChildMessage, cancel)
 	<-ctx.Done()
 	return nil
 }
 
-func newMethod(scheme string, firstMessage child.Message, toApt io.Writer, client *child.Client) *method {
+// newMethod returns the method for the archive that firstMessage selects.
+func newMethod(p *process, scheme string, firstMessage child.Message) *method {
 	configuration := firstMessage.ParseConfiguration()
 	settings := configuration.Settings()
 	m := &method{
-		scheme: scheme, configuration: configuration, settings: settings, firstMessage: firstMessage,
-		lists:       aptconfig.Lists{Directory: configuration.ListsDirectory()},
+		process: p, scheme: scheme, configuration: configuration, settings: settings, firstMessage: firstMessage,
+		lists:       configuration.LocateLists(context.Background()),
 		retryPolicy: configuration.ReadRetryPolicy(),
 		requestTemplate: aptprotocol.Request{
 			RequiresTLS:     scheme == "https",
@@ -128,30 +123,28 @@ func newMethod(scheme string, firstMessage child.Message, toApt io.Writer, clien
 			CanCompare:      true,
 			AcceptsProgress: true,
 		},
-		toApt:              newAptQueue(toApt, configuration, scheme),
-		child:              client,
-		credentialChildren: child.NewTemporaryPool(firstMessage),
-		withdrawals:        withdrawal.NewCheck(firstMessage),
-		hold:               hold.Read(configuration),
-		plainLists:         plain.NewLists(configuration),
+		hold:       hold.Read(configuration),
+		plainLists: plain.NewLists(configuration),
 	}
 	m.Proxies.Configuration, m.listAheadReleases = configuration, sync.OnceValue(m.lists.ListAhead)
 	m.outage.timeout = configuration.ReadTransferTimeout(scheme)
-	m.transfers.isEnabled = m.requestTemplate.MaxRate > 0
+	m.holdOwners = []*method{m}
 	m.gateway = &gatewayClient{
-		address:       settings.GatewayAddress,
+		settings:      settings,
 		timeout:       configuration.PeerTimeout(),
 		downloads:     make(chan *download, aptconfig.MaxPipelineDepth),
 		readResponse:  m.readResponse,
 		handleResult:  m.handlePeerResult,
 		showProgress:  m.showProgress,
 		readOverrides: aptprotocol.NewOverridesReader(settings.StateDirectory),
-		installation:  newInstallation(settings.StateDirectory, configuration.ListsDirectory()),
+		installation:  p.installation,
 	}
 	return m
 }
 
-func (m *method) usesHTTP() bool { return m.scheme == "http" || m.scheme == "https" }
+func isHTTPScheme(scheme string) bool { return scheme == "http" || scheme == "https" }
+
+func (m *method) usesHTTP() bool { return isHTTPScheme(m.scheme) }
 
 // selectChild returns the client of apt's own https or http method.
 func (m *method) selectChild(usesTLS bool) (*child.Client, error) {
@@ -161,11 +154,7 @@ func (m *method) selectChild(usesTLS bool) (*child.Client, error) {
 	return m.credentialChildren.SelectClient(usesTLS)
 }
 
-func (m *method) handleAptMessage(received child.Message) {
-	if !received.HasStatus(child.StatusAcquire) {
-		m.child.WriteMessage(received)
-		return
-	}
+func (m *method) handleRequest(received child.Message) {
 	d := newDownload(m.requestTemplate, received)
 	if !m.usesHTTP() {
 		m.startDownload(d)
@@ -176,7 +165,7 @@ func (m *method) handleAptMessage(received child.Message) {
 	}
 	m.locateDownload(d)
 	d.Plain = m.plainLists.Lookup(d.acquire, d.Path)
-	if needsRequeue := m.gateway.installation.recordRequest(d); needsRequeue {
+	if needsRequeue := m.installation.recordRequest(d); needsRequeue {
 		m.requeueRequest(d)
 	} else {
 		m.startDownload(d)
@@ -207,11 +196,5 @@ func (m *method) locateDownload(d *download) {
 		if d.Path == "" || d.usesMirrorList() && m.configuration.StartsPkgswarm(listScheme) {
 			d.position = positionBeforeAlternate
 		}
-	}
-}
-
-func (m *method) handleChildMessage(received child.Message) {
-	if !received.HasStatus(child.StatusCapabilities) && !m.child.DispatchMessage(received) {
-		m.toApt.WriteMessage(received)
 	}
 }

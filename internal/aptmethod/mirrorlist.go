@@ -2,6 +2,7 @@ package aptmethod
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -68,11 +69,15 @@ func appendReturn(configuration aptconfig.Configuration, d *download, redirect c
 		return redirect
 	}
 	var returnURI string
+	archives := configuration.ListArchives()
 	for _, uri := range append(redirect.ListValues("New-URI"), redirect.LookupLines("Alternate-URIs")...) {
 		scheme, _, _ := strings.Cut(uri, ":")
 		isPreferred := scheme == "http" || scheme == "https" && !strings.HasPrefix(returnURI, "http:")
-		if _, isInArchive := configuration.Settings().ArchiveURLs.FindPath(d.repositoryURI(), uri); isInArchive &&
-			isPreferred && configuration.StartsPkgswarm(scheme) {
+		isInArchive := slices.ContainsFunc(archives, func(archive aptconfig.Settings) bool {
+			_, isFound := archive.ArchiveURLs.FindPath(d.repositoryURI(), uri)
+			return isFound
+		})
+		if isInArchive && isPreferred && configuration.StartsPkgswarm(scheme) {
 			returnURI = uri
 		}
 	}

@@ -41,7 +41,7 @@ func (m *method) startRelease(d *download) {
 	default:
 		m.requestComparison(d, mirrorResults)
 	}
-	m.transfers.scheduleTransfer(peerSource, func() { m.gateway.downloads <- d })
+	m.transfers.scheduleTransfer(m.identifyPeerSource(), func() { m.gateway.downloads <- d })
 	go func() {
 		peerEvent := <-d.release.peerEvents
 		switch {

@@ -61,7 +61,6 @@ func sumPackageSizes(packages []requestedPackage, getSize func(requestedPackage)
 
 // installation records the packages that apt has requested, from any repository. It is safe for concurrent use.
 type installation struct {
-	stateDirectory     string
 	readInstalledSizes func() aptprotocol.InstalledSizes
 	siblingServer      sync.Once
 	siblingWait        sync.Once
@@ -70,9 +69,8 @@ type installation struct {
 	packages []requestedPackage
 }
 
-func newInstallation(stateDirectory, listsDirectory string) *installation {
+func newInstallation(listsDirectory string) *installation {
 	return &installation{
-		stateDirectory: stateDirectory,
 		readInstalledSizes: sync.OnceValue(func() aptprotocol.InstalledSizes {
 			return aptprotocol.ReadInstalledSizes(listsDirectory)
 		}),
@@ -120,11 +118,11 @@ func (i *installation) hasPlainSpace(d *download, requiredSpace int64) bool {
 }
 
 // estimateSpace returns the value of [Request.RequiredSpace]. It includes the packages of apt's other methods.
-func (i *installation) estimateSpace() int64 {
+func (i *installation) estimateSpace(stateDirectory string) int64 {
 	getDownloadSize := func(requested requestedPackage) int64 { return requested.Size }
 	downloadSize := sumPackageSizes(i.listPackages(), getDownloadSize)
 	var fileSystem unix.Statfs_t
-	if unix.Statfs(i.stateDirectory, &fileSystem) == nil &&
+	if unix.Statfs(stateDirectory, &fileSystem) == nil &&
 		int64(fileSystem.Bavail*uint64(fileSystem.Bsize)) >= maxCompressionRatio*downloadSize {
 		return aptprotocol.EstimateInstallationSpace(downloadSize, 0)
 	}

@@ -43,16 +43,19 @@ func newAptEnableCommand() *cobra.Command {
 A source belongs to the distribution if its URI, or an entry of its mirror list,
 is the swarm's origin or one of its mirrors, or is given with --archive-url.
 The sources do not change. Running the command again keeps the earlier URLs and
-the settings that are not given. apt can use one swarm: to use another, run
-"apt disable" first.`,
+the settings that are not given. Each further archive needs a --name and its own
+peer.`,
 		Args: cobra.NoArgs,
 	}
 	options := addAptEnableFlags(command)
 	swarmPath := command.Flags().String("swarm", defaultSwarmPath, "swarm `FILE` that lists the distribution's servers")
 	command.RunE = func(*cobra.Command, []string) error {
-		system, err := options.resolveSystem()
+		system, err := options.selectSystem()
 		if err != nil {
 			return err
+		}
+		if !command.Flags().Changed("swarm") {
+			*swarmPath = options.name.locateSwarmFile()
 		}
 		change, err := options.planChange(command, system,
 			func() (*index.Swarm, error) { return index.LoadSwarm(*swarmPath) })
@@ -67,6 +70,7 @@ the settings that are not given. apt can use one swarm: to use another, run
 // aptEnableOptions holds the flags that "apt enable" and "join" share.
 type aptEnableOptions struct {
 	resolveSystem                  func() (aptconfig.System, error)
+	name                           *archiveName
 	archiveURLs                    *[]string
 	gatewayAddress, stateDirectory *string
 }
@@ -75,6 +79,7 @@ func addAptEnableFlags(command *cobra.Command) aptEnableOptions {
 	flags := command.Flags()
 	return aptEnableOptions{
 		resolveSystem: addAptRootFlag(command),
+		name:          addNameFlag(command),
 		archiveURLs: flags.StringArray("archive-url", nil,
 			"use the peer for the sources with this `URL` instead of the swarm's servers; repeatable"),
 		gatewayAddress: flags.String(gatewayFlag, defaultGatewayAddress, "`HOST:PORT` of the peer's gateway"),
@@ -83,24 +88,37 @@ func addAptEnableFlags(command *cobra.Command) aptEnableOptions {
 	}
 }
 
+// selectSystem returns the system of --apt-root, with the archive of --name selected.
+func (o aptEnableOptions) selectSystem() (aptconfig.System, error) {
+	system, err := o.resolveSystem()
+	system.ArchiveName = string(*o.name)
+	return system, err
+}
+
 // planChange returns a checked change, and writes nothing.
 func (o aptEnableOptions) planChange(
 	command *cobra.Command, system aptconfig.System, loadSwarm func() (*index.Swarm, error),
 ) (aptChange, error) {
-	// selectValue returns the flag's value, unless that is a default and previous is set.
-	selectValue := func(flagName, value, previous string) string {
+	// selectValue returns value if the flag is given, and otherwise the first of alternatives that is set.
+	selectValue := func(flagName, value string, alternatives ...string) string {
 		if command.Flags().Changed(flagName) {
 			return value
 		}
-		return cmp.Or(previous, value)
+		return cmp.Or(alternatives...)
 	}
 	state, err := system.ReadState(command.Context())
 	if err != nil {
 		return aptChange{}, err
 	}
-	settings := aptconfig.Settings{GatewayAddress: selectValue(gatewayFlag, *o.gatewayAddress, state.GatewayAddress)}
+	settings := aptconfig.Settings{Name: system.ArchiveName}
+	settings.GatewayAddress = selectValue(gatewayFlag, *o.gatewayAddress, state.GatewayAddress)
+	if settings.GatewayAddress == "" && !command.Flags().Changed(gatewayFlag) {
+		if settings.GatewayAddress, err = o.name.findGatewayAddress(system.Root); err != nil {
+			return aptChange{}, err
+		}
+	}
 	settings.StateDirectory, err = filepath.Abs(selectValue(stateDirectoryFlag, *o.stateDirectory,
-		state.StateDirectory))
+		state.StateDirectory, o.name.locateStateDirectory()))
 	if err != nil {
 		return aptChange{}, err
 	}
@@ -110,9 +128,12 @@ func (o aptEnableOptions) planChange(
 	}
 	settings.ArchiveURLs = slices.Concat(state.ArchiveURLs, addedURLs)
 	change := aptChange{
-		previous: state, previousOverrides: aptprotocol.ReadOverrides(system.LocateScripts()),
+		previous: state, previousOverrides: aptprotocol.ReadOverrides(system.LocateCopy()),
 		settings: settings, addedURLs: addedURLs, swarm: swarm,
 		overrides: aptprotocol.CopyOverrides(command.Context(), settings, aptconfig.Configuration{}.PeerTimeout()),
+	}
+	if err := change.checkOtherArchives(system); err != nil {
+		return aptChange{}, err
 	}
 	return change, change.checkSingleArchive(command.Context())
 }
@@ -147,7 +168,7 @@ func enableApt(command *cobra.Command, system aptconfig.System, change aptChange
 	if err != nil {
 		return err
 	}
-	if err := change.selectCopy().Save(system.LocateScripts()); err != nil {
+	if err := change.selectCopy().Save(system.LocateCopy()); err != nil {
 		return err
 	}
 	state, err := system.ReadState(command.Context())
@@ -164,28 +185,57 @@ func printRestoredPaths(command *cobra.Command, paths []string) {
 }
 
 func newAptDisableCommand() *cobra.Command {
-	command := &cobra.Command{Use: "disable", Short: "Remove what 'apt enable' added to apt", Args: cobra.NoArgs}
-	resolveSystem := addAptRootFlag(command)
+	command := &cobra.Command{
+		Use: "disable", Short: "Remove what 'apt enable' added to apt, for one archive or all", Args: cobra.NoArgs,
+	}
+	name, resolveSystem := addNameFlag(command), addAptRootFlag(command)
+	includesAll := command.Flags().Bool("all", false, "disable the default archive and every named one")
+	command.MarkFlagsMutuallyExclusive(nameFlag, "all")
 	command.RunE = func(*cobra.Command, []string) error {
 		system, err := resolveSystem()
 		if err != nil {
 			return err
 		}
-		restoredPaths, err := system.Disable()
-		printRestoredPaths(command, restoredPaths)
-		if err != nil {
-			return err
-		}
-		if hasRemoved, err := system.LocateLists(command.Context()).RemoveAhead(); err != nil {
-			return err
-		} else if hasRemoved {
-			fmt.Fprintln(command.OutOrStdout(),
-				"deleted the package lists that were ahead of the mirror; run 'apt update'")
-		}
-		fmt.Fprintln(command.OutOrStdout(), "apt does not use pkgswarm")
-		return nil
+		system.ArchiveName = string(*name)
+		return disableApt(command, system, *includesAll)
 	}
 	return command
+}
+
+// disableApt disables the archive that system selects, or every archive.
+func disableApt(command *cobra.Command, system aptconfig.System, includesAll bool) error {
+	ctx, output := command.Context(), command.OutOrStdout()
+	programPath, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	disable := func() ([]string, error) { return system.Disable(programPath) }
+	if includesAll {
+		disable = system.DisableAll
+	}
+	restoredPaths, err := disable()
+	printRestoredPaths(command, restoredPaths)
+	if err != nil {
+		return err
+	}
+	if hasRemoved, err := system.LocateLists(ctx).RemoveAhead(); err != nil {
+		return err
+	} else if hasRemoved {
+		fmt.Fprintln(output, "deleted the package lists that were ahead of the mirror; run 'apt update'")
+	}
+	configuration, _ := system.ReadConfiguration(ctx) // Without a valid configuration, apt uses nothing.
+	archives := slices.DeleteFunc(configuration.ListArchives(), func(archive aptconfig.Settings) bool {
+		return archive.Name == system.ArchiveName
+	})
+	if len(archives) == 0 {
+		fmt.Fprintln(output, "apt does not use pkgswarm")
+		return nil
+	}
+	fmt.Fprintln(output, "apt does not use pkgswarm for", archiveName(system.ArchiveName).describeArchive())
+	for _, archive := range archives {
+		fmt.Fprintln(output, "apt still uses it for", archiveName(archive.Name).describeArchive())
+	}
+	return nil
 }
 
 func newAptMethodCommand() *cobra.Command {

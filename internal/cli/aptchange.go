@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,6 +22,41 @@ type aptChange struct {
 	// addedURLs are the URLs that the command names. swarm is nil unless they come from a swarm file.
 	addedURLs []string
 	swarm     *index.Swarm
+}
+
+// checkOtherArchives returns an error if the changed archive would share a peer, a swarm or a source with another.
+func (c aptChange) checkOtherArchives(system aptconfig.System) error {
+	if c.previous.HasLegacySources && c.settings.Name != "" {
+		return errors.New("the sources are still as pkgswarm 0.1.0 rewrote them: run 'pkgswarm apt enable' first")
+	}
+	for _, other := range c.previous.OtherArchives {
+		system.ArchiveName = other.Name
+		identities := []aptprotocol.Overrides{
+			aptprotocol.ReadOverrides(other.StateDirectory), aptprotocol.ReadOverrides(system.LocateCopy()),
+		}
+		uris := slices.Concat(c.previous.SelectSources(c.settings.ArchiveURLs), c.settings.ArchiveURLs)
+		sharedIndex := slices.IndexFunc(uris, other.ArchiveURLs.ContainsSource)
+		var conflict string
+		switch {
+		case slices.ContainsFunc(identities, c.identifySwarmFile().IsSameSwarm):
+			conflict = fmt.Sprintf("the swarm %q", c.swarm.Name)
+		case other.GatewayAddress == c.settings.GatewayAddress:
+			conflict = "the gateway at " + other.GatewayAddress
+		case other.StateDirectory == c.settings.StateDirectory:
+			conflict = "the state directory " + other.StateDirectory
+		case slices.ContainsFunc(identities, c.overrides.IsSameSwarm):
+			conflict = fmt.Sprintf("the swarm %q", c.overrides.SwarmName)
+		case sharedIndex >= 0:
+			conflict = "the URL " + aptconfig.RemoveCredentials(uris[sharedIndex])
+		default:
+			continue
+		}
+		name := archiveName(other.Name)
+		return fmt.Errorf("%s already has %s, which two archives cannot share: "+
+			"correct the flags, or run 'pkgswarm apt disable%s' first", name.describeArchive(), conflict,
+			name.formatFlag())
+	}
+	return nil
 }
 
 // checkSingleArchive returns an error if the change could make one swarm answer for the sources of another.
@@ -60,8 +96,9 @@ func (c aptChange) checkSingleArchive(ctx context.Context) error {
 }
 
 func formatSecondSwarmError(sourceURIs []string, gatewayAddress string) error {
-	return fmt.Errorf("apt already uses the gateway at %s for %s, and can use only one swarm: "+
-		"run 'pkgswarm apt disable' first", gatewayAddress, strings.Join(sourceURIs, ", "))
+	return fmt.Errorf("apt already uses the gateway at %s for %s, and each archive has one swarm: "+
+		"add another archive with --name, or run 'pkgswarm apt disable' first", gatewayAddress,
+		strings.Join(sourceURIs, ", "))
 }
 
 func (c aptChange) identifySwarmFile() aptprotocol.Overrides {

@@ -5,19 +5,25 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
 	"pkgswarm/internal/aptmethod/hold"
 	"pkgswarm/internal/aptmethod/withdrawal"
 	"pkgswarm/internal/format/aptprotocol"
 )
 
+// hookFunction implements a hidden command. firstMessage has apt's configuration.
+type hookFunction func(command *cobra.Command, firstMessage child.Message) error
+
 // newAptHookCommands returns the hidden commands of apt's scripts. Each reads apt's configuration from standard input.
 func newAptHookCommands() (commands []*cobra.Command) {
-	addCommand := func(name, summary string, run func(*cobra.Command, child.Message) error) {
+	addCommand := func(name, summary string, run hookFunction) {
 		commands = append(commands, &cobra.Command{
 			Use: name, Short: summary, Hidden: true, Args: cobra.NoArgs,
 			RunE: func(command *cobra.Command, _ []string) error {
@@ -30,13 +36,29 @@ func newAptHookCommands() (commands []*cobra.Command) {
 		})
 	}
 	addCommand("print-withdrawals", "Print the newest withdrawals", printWithdrawals)
-	addCommand("check-lists", "Fail if apt's lists are later than the held generation", checkLists)
+	addCommand("check-lists", "Fail if apt's lists are later than the held generation", runForEachArchive(checkLists))
 	addCommand("remove-later-lists", "Delete the lists that fail check-lists, and fail if there were any",
-		removeLaterLists)
-	addCommand("copy-overrides", "Renew apt's copy of the peer's hold and withdrawals", copyOverrides)
+		runForEachArchive(removeLaterLists))
+	addCommand("copy-overrides", "Renew apt's copy of the peer's hold and withdrawals",
+		runForEachArchive(copyOverrides))
 	addCommand("print-savings", "Print what peers and deltas have saved since the last such line", printSavings)
 	addCommand("print-peer-withdrawals", "Print the newest withdrawals for the hook of f16bded", printWithdrawalsAsJSON)
 	return commands
+}
+
+// runForEachArchive returns a function that calls run with each archive selected, also after a failure.
+func runForEachArchive(run hookFunction) hookFunction {
+	return func(command *cobra.Command, firstMessage child.Message) error {
+		var errs []error
+		for _, selection := range firstMessage.ListArchiveSelections() {
+			err := run(command, selection)
+			if name := selection.ParseConfiguration().Settings().Name; err != nil && name != "" {
+				err = fmt.Errorf("archive %[1]s (--name %[1]s): %[2]w", name, err)
+			}
+			errs = append(errs, err)
+		}
+		return errors.Join(errs...)
+	}
 }
 
 func printWithdrawals(command *cobra.Command, firstMessage child.Message) error {
@@ -85,11 +107,15 @@ func removeLaterLists(command *cobra.Command, firstMessage child.Message) error 
 func copyOverrides(command *cobra.Command, firstMessage child.Message) error {
 	const peerTimeoutDivisor = 4
 	configuration := firstMessage.ParseConfiguration()
-	previous := aptprotocol.ReadOverrides(configuration.LocateScripts())
+	listPath := filepath.Join(configuration.Settings().StateDirectory, aptconfig.WithdrawnListName)
+	if _, err := os.Stat(listPath); err == nil {
+		return nil // apt reads the peer's own files.
+	}
+	previous := aptprotocol.ReadOverrides(configuration.LocateCopy())
 	overrides := aptprotocol.CopyOverrides(command.Context(), configuration.Settings(),
 		configuration.PeerTimeout()/peerTimeoutDivisor)
 	if overrides.SwarmName == "" || previous.SwarmName != "" && !previous.IsSameSwarm(overrides) {
 		return errors.New("no peer of the recorded swarm has answered")
 	}
-	return overrides.Save(configuration.LocateScripts())
+	return overrides.Save(configuration.LocateCopy())
 }

@@ -1,31 +1,31 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
 
+	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/cli/doctor"
 	"pkgswarm/internal/daemon/control"
 )
-
-// packagedSwarmPath is the swarm file of the Debian package's peer.
-const packagedSwarmPath = "/etc/pkgswarm/swarm.toml"
 
 func newDoctorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check a peer and apt's setup, an origin and its swarm, or a tracker",
-		Long: "Check this machine's peer, and name the fix of each problem. The exit code is 1 if a check fails.\n" +
+		Long: "Check this machine's peers, and name the fix of each problem. The exit code is 1 if a check fails.\n" +
 			"With the origin's state directory, check the trackers, replicas, mirrors and peers.\n" +
 			"With a tracker's, check its votes and links.",
 		Args: cobra.NoArgs,
 	}
-	stateDirectory := addStateDirectoryFlag(command, peerStateDirectory)
+	stateDirectory := addPeerDirectoryFlags(command)
 	resolveSystem := addAptRootFlag(command)
 	asJSON := addJSONFlag(command)
 	command.RunE = func(*cobra.Command, []string) error {
@@ -33,14 +33,13 @@ func newDoctorCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if !command.Flags().Changed(stateDirectoryFlag) {
-			*stateDirectory = selectDoctorDirectory()
+		var findings []doctor.Finding
+		if selectsDaemon(command) {
+			system.ArchiveName = command.Flag(nameFlag).Value.String()
+			findings = checkDaemon(command.Context(), *stateDirectory, system)
+		} else {
+			findings = checkMachine(command.Context(), system)
 		}
-		var swarmPath string
-		if *stateDirectory == peerStateDirectory {
-			swarmPath = packagedSwarmPath
-		}
-		findings := doctor.RunChecks(command.Context(), *stateDirectory, swarmPath, system)
 		if err := command.Context().Err(); err != nil {
 			return err
 		}
@@ -52,15 +51,54 @@ func newDoctorCommand() *cobra.Command {
 		if *asJSON {
 			return errors.Join(printJSON(command, findings), err)
 		}
+		checkWidth := 13
 		for _, finding := range findings {
-			fmt.Fprintf(command.OutOrStdout(), "%-8s %-13s %s\n", finding.Severity, finding.Check, finding.Message)
+			checkWidth = max(checkWidth, len(finding.Check))
+		}
+		for _, finding := range findings {
+			fmt.Fprintf(command.OutOrStdout(), "%-8s %-*s %s\n", finding.Severity, checkWidth, finding.Check,
+				finding.Message)
 			if finding.Fix != "" {
-				fmt.Fprintf(command.OutOrStdout(), "%22s fix: %s\n", "", finding.Fix)
+				fmt.Fprintf(command.OutOrStdout(), "%-8s %-*s fix: %s\n", "", checkWidth, "", finding.Fix)
 			}
 		}
 		return err
 	}
 	return command
+}
+
+// checkMachine checks the packaged daemon, unless the machine has only named archives, and then each of those.
+func checkMachine(ctx context.Context, system aptconfig.System) (findings []doctor.Finding) {
+	names, stateDirectory := listNamedArchives(system.Root), selectDoctorDirectory()
+	if _, err := os.Stat(defaultSwarmPath); err == nil || len(names) == 0 || stateDirectory != peerStateDirectory {
+		findings = checkDaemon(ctx, stateDirectory, system)
+	}
+	for _, name := range names {
+		system.ArchiveName = string(name)
+		for _, finding := range checkDaemon(ctx, name.locateStateDirectory(), system) {
+			finding.Check = string(name) + ": " + finding.Check
+			findings = append(findings, finding)
+		}
+	}
+	return findings
+}
+
+// checkDaemon checks a peer against the archive of apt that has stateDirectory, or else the one that system selects.
+func checkDaemon(ctx context.Context, stateDirectory string, system aptconfig.System) []doctor.Finding {
+	if system.ArchiveName == "" {
+		configuration, _ := system.ReadConfiguration(ctx) // The checks report a failure.
+		absoluteDirectory, _ := filepath.Abs(stateDirectory)
+		for _, archive := range configuration.ListArchives() {
+			if archive.StateDirectory == absoluteDirectory {
+				system.ArchiveName = archive.Name
+			}
+		}
+	}
+	var swarmPath string
+	if name := archiveName(system.ArchiveName); stateDirectory == name.locateStateDirectory() {
+		swarmPath = name.locateSwarmFile()
+	}
+	return doctor.RunChecks(ctx, stateDirectory, swarmPath, system)
 }
 
 // selectDoctorDirectory prefers a packaged server, even a stopped one, to a peer that does not run.

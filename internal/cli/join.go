@@ -17,8 +17,6 @@ import (
 	"pkgswarm/internal/transfer/mirror"
 )
 
-const peerUnitName = "pkgswarm-peer.service"
-
 func newJoinCommand() *cobra.Command {
 	const rootKeyFlag = "root-key"
 	command := &cobra.Command{
@@ -26,7 +24,8 @@ func newJoinCommand() *cobra.Command {
 		Short: "Install the swarm.toml of the origin at URL, start the peer, and make apt use it",
 		Long: `Install the swarm.toml of the origin at URL, start the package's peer, and run
 "apt enable". For an http URL, give --root-key, or confirm the key that is shown.
-One of apt's sources must already be the swarm's archive: no source or key is added.`,
+One of apt's sources must already be the swarm's archive: no source or key is added.
+With --name, the machine gets a further archive, which has its own peer.`,
 		Args: cobra.ExactArgs(1),
 	}
 	rootKeyText := command.Flags().String(rootKeyFlag, "", "the swarm's public root `KEY`, from its operator")
@@ -78,17 +77,18 @@ func confirmRootKey(command *cobra.Command, swarm *index.Swarm) error {
 
 // joinSwarm changes nothing unless apt can use swarm.
 func joinSwarm(command *cobra.Command, options aptEnableOptions, swarm *index.Swarm) error {
-	system, err := options.resolveSystem()
+	system, err := options.selectSystem()
 	if err != nil {
 		return err
 	}
-	swarmPath := filepath.Join(system.Root, defaultSwarmPath)
-	if installed, err := index.LoadSwarm(swarmPath); err == nil && installed.ID() != swarm.ID() {
-		return fmt.Errorf("this machine is in another swarm, %q with root key %s: to leave it, "+
-			"run 'pkgswarm apt disable', stop %s, and delete %s and %s",
-			installed.Name, installed.RootKey, peerUnitName, swarmPath, *options.stateDirectory)
-	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("%w; correct or delete the file", err)
+	name, unitName := *options.name, options.name.formatUnitName()
+	swarmPath := filepath.Join(system.Root, name.locateSwarmFile())
+	if err := checkInstalledSwarm(options, swarmPath, swarm); err != nil {
+		return err
+	}
+	configContent, err := planPeerConfig(command, options, system.Root)
+	if err != nil {
+		return err
 	}
 	loadSwarm := func() (*index.Swarm, error) { return swarm, nil }
 	change, err := options.planChange(command, system, loadSwarm)
@@ -99,7 +99,10 @@ func joinSwarm(command *cobra.Command, options aptEnableOptions, swarm *index.Sw
 	if change.swarm = swarm; change.overrides.SwarmName != "" &&
 		!change.overrides.IsSameSwarm(change.identifySwarmFile()) {
 		return fmt.Errorf("the peer belongs to another swarm, %q: stop %s, and delete %s",
-			change.overrides.SwarmName, peerUnitName, change.settings.StateDirectory)
+			change.overrides.SwarmName, unitName, change.settings.StateDirectory)
+	}
+	if err := change.checkOtherArchives(system); err != nil {
+		return err
 	}
 	content, err := swarm.Encode()
 	if err != nil {
@@ -108,14 +111,24 @@ func joinSwarm(command *cobra.Command, options aptEnableOptions, swarm *index.Sw
 	if err := durable.MkdirAllPublic(filepath.Dir(swarmPath)); err != nil {
 		return err
 	}
-	if err := durable.WriteFile(swarmPath, content, 0o644); err != nil {
+	peerFlags := "--swarm " + swarmPath
+	if configPath := filepath.Join(system.Root, name.locateConfigFile()); name != "" {
+		peerFlags += " --config " + configPath + " --state-directory " + change.settings.StateDirectory
+		if configContent != "" {
+			err = durable.WriteFile(configPath, []byte(configContent), 0o644)
+		}
+	}
+	if err == nil {
+		err = durable.WriteFile(swarmPath, content, 0o644)
+	}
+	if err != nil {
 		return err
 	}
 	output := command.OutOrStdout()
 	fmt.Fprintf(output, "%s has the swarm %q\n", swarmPath, swarm.Name)
-	if system.Root != "/" || !canStartUnit(peerUnitName) {
-		fmt.Fprintf(output, "systemd does not run the peer here: start 'pkgswarm peer --swarm %s'\n", swarmPath)
-	} else if err := startUnit(command.Context(), peerUnitName); err != nil {
+	if system.Root != "/" || !canStartUnit(unitName) {
+		fmt.Fprintf(output, "systemd does not run the peer here: start 'pkgswarm peer %s'\n", peerFlags)
+	} else if err := startUnit(command.Context(), unitName); err != nil {
 		return err
 	}
 	// The peer may answer now, with its withdrawals.
@@ -123,4 +136,50 @@ func joinSwarm(command *cobra.Command, options aptEnableOptions, swarm *index.Sw
 		return err
 	}
 	return enableApt(command, system, change)
+}
+
+// checkInstalledSwarm returns an error if the file at swarmPath is that of another swarm, or is invalid.
+func checkInstalledSwarm(options aptEnableOptions, swarmPath string, swarm *index.Swarm) error {
+	installed, err := index.LoadSwarm(swarmPath)
+	switch name := *options.name; {
+	case errors.Is(err, os.ErrNotExist):
+		return nil
+	case err != nil:
+		return fmt.Errorf("%w; correct or delete the file", err)
+	case installed.ID() == swarm.ID():
+		return nil
+	case name != "":
+		return fmt.Errorf("%s is in another swarm, %q with root key %s: choose another name, or run 'pkgswarm leave%s'",
+			name.describeArchive(), installed.Name, installed.RootKey, name.formatFlag())
+	default:
+		return fmt.Errorf("this machine is in another swarm, %q with root key %s: to add this one, pass --name NAME; "+
+			"to leave that one, run 'pkgswarm apt disable', stop %s, and delete %s and %s",
+			installed.Name, installed.RootKey, name.formatUnitName(), swarmPath, *options.stateDirectory)
+	}
+}
+
+// planPeerConfig returns the configuration file of a new named archive, and sets --gateway to its address.
+// It returns "" if the archive has a file.
+func planPeerConfig(command *cobra.Command, options aptEnableOptions, root string) (string, error) {
+	name := *options.name
+	if name == "" {
+		return "", nil
+	}
+	if _, _, err := name.readAddresses(root); !errors.Is(err, os.ErrNotExist) {
+		return "", err
+	}
+	gatewayAddress, listenAddress, err := selectFreeAddresses(root, *options.gatewayAddress)
+	if err == nil && !command.Flags().Changed(gatewayFlag) {
+		err = command.Flags().Set(gatewayFlag, gatewayAddress)
+	}
+	const format = `# Settings of %s. Each key is a flag of pkgswarm-peer(1).
+# Files in peer.toml.d/*.toml override this file. Settings for the whole machine, such as
+# sharing and the rate limits, come from /etc/pkgswarm/peer.toml unless they are set here.
+
+listen = %q
+
+# After a change, run "pkgswarm apt enable%s --gateway HOST:PORT".
+http-listen = %q
+`
+	return fmt.Sprintf(format, name.formatUnitName(), listenAddress, name.formatFlag(), *options.gatewayAddress), err
 }

@@ -92,5 +92,6 @@ func newPeerCommand() *cobra.Command {
 		}
 		return peer.Run(ctx, settings, logger)
 	})
+	addSharedConfigFlag(command)
 	return command
 }

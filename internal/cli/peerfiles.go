@@ -27,7 +27,7 @@ type peerCall[Response any] struct {
 }
 
 func (c peerCall[Response]) configureCommand(command *cobra.Command) *cobra.Command {
-	stateDirectory, printsJSON := addStateDirectoryFlag(command, peerStateDirectory), addJSONFlag(command)
+	stateDirectory, printsJSON := addPeerDirectoryFlags(command), addJSONFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
 		var request any = control.Empty{}
 		if c.buildRequest != nil {
@@ -142,7 +142,7 @@ func newImportCommand() *cobra.Command {
 
 func newListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the files of the current generation", Args: cobra.NoArgs}
-	stateDirectory, printsJSON := addStateDirectoryFlag(command, peerStateDirectory), addJSONFlag(command)
+	stateDirectory, printsJSON := addPeerDirectoryFlags(command), addJSONFlag(command)
 	command.RunE = func(*cobra.Command, []string) error {
 		output := bufio.NewWriter(command.OutOrStdout())
 		printList := printFileTable

@@ -37,6 +37,7 @@ func NewRootCommand() *cobra.Command {
 	}
 	addCommandGroup(root, "Peer commands:",
 		newJoinCommand(),
+		newLeaveCommand(),
 		newPeerCommand(),
 		newStatusCommand(),
 		newGetCommand(),

@@ -30,14 +30,18 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "status", Short: "Show the state of a running peer, origin or tracker", Args: cobra.NoArgs,
 	}
-	stateDirectory := addStateDirectoryFlag(command, peerStateDirectory)
+	stateDirectory := addPeerDirectoryFlags(command)
 	command.Flags().Lookup(stateDirectoryFlag).Usage += "; without a packaged peer, that of the origin or tracker"
 	asJSON := addJSONFlag(command)
 	watch := command.Flags().BoolP("watch", "w", false,
 		"refresh every second, with transfer rates; with --json, print one line per second")
 	command.RunE = func(*cobra.Command, []string) error {
-		if !command.Flags().Changed(stateDirectoryFlag) {
-			*stateDirectory = selectStateDirectory(peerStateDirectory, originStateDirectory, trackerStateDirectory)
+		if !selectsDaemon(command) {
+			candidates := []string{peerStateDirectory, originStateDirectory, trackerStateDirectory}
+			for _, name := range listNamedArchives("/") {
+				candidates = append(candidates, name.locateStateDirectory())
+			}
+			*stateDirectory = selectStateDirectory(candidates...)
 		}
 		if *watch {
 			return watchStatus(command, *stateDirectory, *asJSON)

@@ -71,12 +71,25 @@ func printSavings(command *cobra.Command, firstMessage child.Message) error {
 	if quietLevel, _ := strconv.Atoi(configuration.Lookup("quiet")); quietLevel >= 2 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(command.Context(), savingsTimeout)
-	defer cancel()
-	increase, err := control.Call[usagemeter.Totals](ctx, configuration.Settings().StateDirectory,
-		peer.TakeSavingsMethod, control.Empty{}, nil)
-	if err == nil && increase.PackageBytes > 0 {
-		_, err = fmt.Fprintln(command.OutOrStdout(), "pkgswarm:", describeSavings(increase)+".")
+	var sum usagemeter.Totals
+	for _, archive := range configuration.ListArchives() {
+		ctx, cancel := context.WithTimeout(command.Context(), savingsTimeout)
+		increase, err := control.Call[usagemeter.Totals](ctx, archive.StateDirectory, peer.TakeSavingsMethod,
+			control.Empty{}, nil)
+		if cancel(); err != nil || increase.PackageBytes == 0 {
+			continue
+		}
+		if sum.PackageBytes == 0 || increase.SinceTime.Before(sum.SinceTime) {
+			sum.SinceTime = increase.SinceTime
+		}
+		sum.PackageBytes += increase.PackageBytes
+		sum.PeerBytes += increase.PeerBytes
+		sum.ServerBytes += increase.ServerBytes
+		sum.DeltaSavedBytes += increase.DeltaSavedBytes
 	}
+	if sum.PackageBytes == 0 {
+		return nil
+	}
+	_, err := fmt.Fprintln(command.OutOrStdout(), "pkgswarm:", describeSavings(sum)+".")
 	return err
 }

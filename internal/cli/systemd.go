@@ -7,13 +7,26 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 )
 
 // canStartUnit reports whether systemd runs, and the Debian package has installed unitName.
 func canStartUnit(unitName string) bool {
 	_, systemdErr := os.Stat("/run/systemd/system")
+	if prefix, _, isInstance := strings.Cut(unitName, "@"); isInstance {
+		unitName = prefix + "@.service"
+	}
 	_, unitErr := os.Stat(filepath.Join("/lib/systemd/system", unitName))
 	return systemdErr == nil && unitErr == nil
+}
+
+// stopUnit disables unitName, and returns once it has stopped.
+func stopUnit(ctx context.Context, unitName string) error {
+	if output, err := exec.CommandContext(ctx, "systemctl", "disable", "--now", unitName).CombinedOutput(); err != nil {
+		return fmt.Errorf("systemctl disable --now %s: %w\n%s", unitName, err, bytes.TrimSpace(output))
+	}
+	_ = exec.CommandContext(ctx, "systemctl", "reset-failed", unitName).Run() // It fails unless the unit has failed.
+	return nil
 }
 
 // startUnit enables and restarts unitName, and returns once it is ready. An error has the end of its log.

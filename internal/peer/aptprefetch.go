@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/peer/gateway"
 	"pkgswarm/internal/peer/prefetch"
@@ -61,6 +62,7 @@ func (p *peer) queryApt(ctx context.Context) (prefetch.Plan, error) {
 	return prefetch.AptQuery{
 		System:         system,
 		ArchiveURLs:    append([]string{roster.OriginURL}, roster.Mirrors...),
+		Swarm:          aptprotocol.Overrides{SwarmName: p.swarm.Name, RootKey: p.swarm.RootKey},
 		GatewayURL:     "http://" + p.gatewayAddress,
 		RequiresUse:    p.followsHostApt(),
 		ListsDirectory: listsDirectory,

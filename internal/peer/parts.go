@@ -159,6 +159,7 @@ func (p *peer) handleTrackerConnect(self discovery.Contact) {
 	p.exchange.SetTrackerConnected(true)
 	network := localstate.DeriveNetwork(self.Address.Addr())
 	p.exchange.SetNetwork(network, p.local.State().FindUplinkRate(network))
+	p.siteCache.RequestSession()
 	p.lateDeltas.HandleConnect()
 	p.usage.HandleConnect()
 	p.heads.SetTrackerReliable(true)

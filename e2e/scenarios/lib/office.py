@@ -70,4 +70,4 @@ class Office:
 
     def count_received_bytes(self) -> int:
         """Counts every frame that has arrived over the WAN link."""
-        return int(re.search(r"wan:\s*(\d+)", run_script(self.router_id, "cat /proc/self/net/dev"))[1])
+        return int(run_script(self.router_id, "cat /proc/self/net/dev").split("wan:")[1].split()[0])

@@ -2,7 +2,7 @@
 """docs/guides/sites.md: a member has an address in the peer's site networks, or both its site name and its public address.
 
 Trigger: a holder with sharing = "lan" has a site name. Machines in other subnets request its file. Every private address is routed.
-Expected: the member gets it without a server. The machines with another name, no name, or another public address use the
+Expected: the member gets it without a server. The machines with another name, no name, another public address or the previous release use the
 servers, and neither they nor the holder dial each other. One that counts the holder as a member by its own network is refused.
 With --network, the site is a network without a NAT. The control has only the member.
 """
@@ -10,6 +10,7 @@ With --network, the site is a network without a NAT. The control has only the me
 
 from lib import IS_CONTROL
 
+import os
 import sys
 
 from lib.archive import generate_content
@@ -37,12 +38,13 @@ def check_promise():
         if counted_bytes := holder.peer.get_status()["monthly_upload_bytes"]:
             failures.append(f"{counted_bytes} bytes to a member count toward the monthly limit")
 
-        outsiders = {"other public address": (other_office, setting, "--sharing=lan")}
+        outsiders = {"other public address": (other_office, setting, "--sharing=lan"), "previous release": (office,)}
         if not uses_network:
             outsiders |= {"other name": (office, "--site=paris"), "no name": (office, "--sharing=lan"),
                           "own network": (office, f"--site-network={office.network}", "--sharing=lan")}
         uploaded_bytes = holder.peer.get_status()["bytes_uploaded"]
         for name, (outsider_office, *arguments) in {} if IS_CONTROL else outsiders.items():
+            cluster.binary_path = os.environ["PKGSWARM_RELEASED_BINARY"] if name == "previous release" else cluster.tested_binary_path
             outsider = outsider_office.start_workstation(generation, *arguments)
             if (byte_count := outsider.download_file(PATH)) < SIZE:
                 failures.append(f"{name}: only {byte_count} server bytes")

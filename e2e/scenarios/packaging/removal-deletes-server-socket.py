@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """K4, O6: removing the package stops its units, and a reinstallation starts the enabled ones, sockets first.
 
-Trigger: the optional socket units of the tracker and the origin are enabled. The package is removed and installed again.
+Trigger: the optional socket units of the tracker and the origin are enabled, and so is the peer of a named archive.
+The package is removed and installed again.
 Expected: no unit is active after the removal, and exactly the enabled ones after the reinstallation.
 A fake systemctl records the active units, so the host needs no systemd. The control leaves the optional sockets disabled.
 """
@@ -36,7 +37,8 @@ def check_promise():
 
             package_path = root.add_package()
             root.run_shell(f"dpkg --install {package_path}").check_returncode()
-            enabled_units = sorted(path.name for path in root.directory.glob("lib/systemd/system/pkgswarm-*"))
+            enabled_units = sorted(path.name.replace("@", "@company") for path in root.directory.glob("lib/systemd/system/pkgswarm-*"))
+            (root.directory / "etc/pkgswarm/archives/company").mkdir(parents=True)
             if IS_CONTROL:
                 enabled_units.remove("pkgswarm-origin.socket")
                 enabled_units.remove("pkgswarm-tracker.socket")

@@ -14,7 +14,7 @@ run_program() {
 	} | '@PROGRAM@' apt "$1"
 }
 
-if [ "$1" = before ] && [ "$record_directory" != "$state_directory" ] && can_start_program; then
+if [ "$1" = before ] && for_each_archive is_record_a_copy && can_start_program; then
 	run_program copy-overrides 2>/dev/null # The earlier copy applies if /etc is read-only.
 fi
 is_on_hold && can_start_program || exit 0

@@ -1,12 +1,29 @@
 # shellcheck shell=sh
 # shellcheck disable=SC2034 # Those scripts use the variables.
 # Written by "pkgswarm apt enable". The other scripts of this directory source it.
-state_directory='@STATE_DIRECTORY@' record_directory='@SCRIPT_DIRECTORY@'
-[ ! -e "$state_directory/@WITHDRAWN_LIST@" ] || record_directory=$state_directory
 newline='
 '
 
-is_on_hold() { [ -e "$record_directory/@HOLD_MARKER@" ]; }
+# for_each_archive COMMAND runs COMMAND with each archive's state_directory, copy_directory and record_directory.
+# The last is the one that has the hold and the withdrawals. It succeeds if COMMAND does so at least once.
+for_each_archive() {
+	directories='@ARCHIVE_DIRECTORIES@' archive_result=1
+	while [ -n "$directories" ]; do
+		state_directory=${directories%%"$newline"*} directories=${directories#*"$newline"}
+		copy_directory=${directories%%"$newline"*} directories=${directories#*"$newline"}
+		record_directory=$copy_directory
+		[ ! -e "$state_directory/@WITHDRAWN_LIST@" ] || record_directory=$state_directory
+		! "$1" || archive_result=0
+	done
+	return $archive_result
+}
+
+has_hold_marker() { [ -e "$record_directory/@HOLD_MARKER@" ]; }
+is_record_a_copy() { [ "$record_directory" != "$state_directory" ]; }
+print_withdrawn_list() { cat "$record_directory/@WITHDRAWN_LIST@" 2>/dev/null; }
+print_list_urls() { cat "$copy_directory/@LIST_URLS@"; }
+
+is_on_hold() { for_each_archive has_hold_marker; }
 
 # check_limit OPTION MINIMUM fails and sets limit_error if "ulimit OPTION" is below MINIMUM.
 check_limit() {
@@ -25,7 +42,7 @@ can_start_program() {
 
 print_limit_error() { printf '%s\n' "$limit_error" >&2; }
 
-print_saved_withdrawals() { cat "$record_directory/@WITHDRAWN_LIST@" 2>/dev/null; }
+print_saved_withdrawals() { for_each_archive print_withdrawn_list; }
 
 # create_output_directory prints the path of a new directory with room for the largest list of withdrawn hashes.
 # The working directory receives the files of "apt-get download", so it is writable if no other one is.
@@ -45,7 +62,7 @@ fetch_withdrawals() (
 	output_directory=$(create_output_directory) || exit
 	trap 'rm -rf "$output_directory"' EXIT
 	chown _apt "$output_directory"
-	list_urls='@LIST_URLS@' IFS=$newline
+	list_urls=$(for_each_archive print_list_urls) IFS=$newline
 	set -f --
 	for url in $list_urls; do
 		set -- "$@" "$url" "$output_directory/$#" ''

@@ -70,6 +70,19 @@ func (m Message) ParseConfiguration() aptconfig.Configuration {
 	return aptconfig.ParseConfiguration(m.ListValues("Config-Item"))
 }
 
+// SelectArchive returns the configuration message m, with the archive with name selected.
+func (m Message) SelectArchive(name string) Message {
+	return m.WithHeader("Config-Item", aptconfig.SelectionKey+"="+name)
+}
+
+// ListArchiveSelections returns the result of [Message.SelectArchive] for each archive of the configuration message m.
+func (m Message) ListArchiveSelections() (selections []Message) {
+	for _, archive := range m.ParseConfiguration().ListArchives() {
+		selections = append(selections, m.SelectArchive(archive.Name))
+	}
+	return selections
+}
+
 // WithHeader returns m with one more header. Control characters in value become spaces.
 func (m Message) WithHeader(name, value string) Message {
 	return m + Message(name+": "+replaceControlCharacters(value)+"\n")

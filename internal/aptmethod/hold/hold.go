@@ -5,6 +5,7 @@
 package hold
 
 import (
+	"context"
 	"os"
 	"path"
 	"slices"
@@ -25,13 +26,15 @@ type Hold struct {
 	archiveURLs aptconfig.ArchiveURLs
 	// laterSuiteURIs has a key for the directory of each release file that was refused for its content.
 	laterSuiteURIs *sync.Map
+	// isOtherList, which may be nil, selects the lists of other archives. Their suites may have the same identities.
+	isOtherList func(listName string) bool
 }
 
-// Read returns the hold of the apt with configuration. It should precede [child.DropPrivileges].
+// Read returns the hold of the archive that configuration selects. It should precede [child.DropPrivileges].
 func Read(configuration aptconfig.Configuration) Hold {
 	overrides := aptprotocol.LoadOverrides(configuration)
 	archiveURLs := slices.Concat(configuration.Settings().ArchiveURLs, overrides.ListServerURLs(), overrides.MirrorURLs)
-	return Hold{overrides, archiveURLs, new(sync.Map)}
+	return Hold{overrides, archiveURLs, new(sync.Map), configuration.MatchOtherLists(context.Background())}
 }
 
 // IsActive reports whether the peer is on hold, or may be because the record is unreadable.

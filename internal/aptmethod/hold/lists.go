@@ -41,7 +41,8 @@ func (h Hold) listLaterReleases(listsDirectory string, names []string) []string 
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return parseSuitePrefix(name) == "" || !h.isLaterRelease(filepath.Join(listsDirectory, name))
+		return parseSuitePrefix(name) == "" || !h.isLaterRelease(filepath.Join(listsDirectory, name)) ||
+			(h.isOtherList != nil && h.isOtherList(name))
 	})
 }
 

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -43,6 +45,20 @@ type Finding monitoring.Finding
 // RunChecks examines the origin or the tracker that uses stateDirectory, or else the peer and the apt configuration of
 // system. swarmPath is the peer's swarm file, or empty if that is unknown.
 func RunChecks(ctx context.Context, stateDirectory, swarmPath string, system aptconfig.System) []Finding {
+	findings := listFindings(ctx, stateDirectory, swarmPath, system)
+	for findingIndex, finding := range findings {
+		if system.ArchiveName != "" {
+			fix := peerCommandPattern.ReplaceAllString(finding.Fix, "$0 --name "+system.ArchiveName)
+			findings[findingIndex].Fix = strings.ReplaceAll(fix, " pkgswarm-peer", " pkgswarm-peer@"+system.ArchiveName)
+		}
+	}
+	return findings
+}
+
+// peerCommandPattern matches the commands in a fix that need the name of an archive.
+var peerCommandPattern = regexp.MustCompile(`pkgswarm (apt enable|clean|status|unhold|verify)`)
+
+func listFindings(ctx context.Context, stateDirectory, swarmPath string, system aptconfig.System) []Finding {
 	status, err := fetchSettledStatus(ctx, stateDirectory)
 	role := status.Role
 	if err != nil {

@@ -23,6 +23,15 @@ const FileFlag = "config"
 // files path.d/*.toml in lexical order. Each key is the name of a flag. A later
 // file overrides an earlier one, and flags that are already set keep their value.
 func ApplyFile(flags *pflag.FlagSet, path string) error {
+	return applyFiles(flags, path, func(string) bool { return true })
+}
+
+// InheritKeys is like [ApplyFile], but ignores every key that is not in keys.
+func InheritKeys(flags *pflag.FlagSet, path string, keys []string) error {
+	return applyFiles(flags, path, func(key string) bool { return slices.Contains(keys, key) })
+}
+
+func applyFiles(flags *pflag.FlagSet, path string, isApplied func(key string) bool) error {
 	paths := []string{path}
 	dropIns, err := os.ReadDir(path + ".d")
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -33,15 +42,15 @@ func ApplyFile(flags *pflag.FlagSet, path string) error {
 			paths = append(paths, filepath.Join(path+".d", name))
 		}
 	}
-	isOnCommandLine := map[string]bool{}
-	flags.Visit(func(flag *pflag.Flag) { isOnCommandLine[flag.Name] = true })
+	wasSet := map[string]bool{}
+	flags.VisitAll(func(flag *pflag.Flag) { wasSet[flag.Name] = flag.Changed })
 	for _, path := range paths {
 		settings, err := readSettings(path)
 		if err != nil {
 			return err
 		}
 		for _, key := range slices.Sorted(maps.Keys(settings)) {
-			if isOnCommandLine[key] && key != FileFlag {
+			if (wasSet[key] && key != FileFlag) || !isApplied(key) {
 				continue
 			}
 			if err := applySetting(flags, key, settings[key]); err != nil {

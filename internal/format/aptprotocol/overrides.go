@@ -138,7 +138,7 @@ func LoadOverrides(configuration aptconfig.Configuration) Overrides {
 	if saved.SwarmName != "" {
 		return saved
 	}
-	copied := ReadOverrides(configuration.LocateScripts())
+	copied := ReadOverrides(configuration.LocateCopy())
 	_, err := os.Stat(filepath.Join(configuration.Settings().StateDirectory, aptconfig.OverridesName))
 	if !isAbsent(err) || saved.IsOnHold {
 		// The copy is not renewed while the state directory is in use, so its hold may have ended.

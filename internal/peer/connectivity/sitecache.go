@@ -12,10 +12,11 @@ import (
 )
 
 // The site cache is dialed again after siteCacheRetryInterval during a download, and after
-// minSiteCacheDialInterval for a new one.
+// minSiteCacheDialInterval for a new one. An idle peer repeats a failed dial after idleSiteCacheRetryInterval.
 const (
-	siteCacheRetryInterval   = time.Second
-	minSiteCacheDialInterval = 50 * time.Millisecond
+	siteCacheRetryInterval     = time.Second
+	idleSiteCacheRetryInterval = 30 * time.Second
+	minSiteCacheDialInterval   = 50 * time.Millisecond
 )
 
 // SiteCache keeps a session with the site's cache while the peer downloads. Idle sessions may close, so
@@ -56,6 +57,8 @@ func (c *SiteCache) Run(ctx context.Context) {
 		var retry <-chan time.Time
 		if notify.WaitForDelay(ctx, minSiteCacheDialInterval) && c.IsNeeded() {
 			retry = time.After(siteCacheRetryInterval)
+		} else if c.LastError() != "" {
+			retry = time.After(idleSiteCacheRetryInterval)
 		}
 		select {
 		case <-ctx.Done():

@@ -123,7 +123,7 @@ func TestAptRevealsItsWholeListBeforeAnyPackageArrives(t *testing.T) {
 
 func TestAptOfAContainerRevealsItsWholeListBeforeAnyPackageArrives(t *testing.T) {
 	f := newAptFixture(t)
-	_, err := aptconfig.System{Root: f.root.Directory}.Disable()
+	_, err := aptconfig.System{Root: f.root.Directory}.Disable("/usr/bin/pkgswarm")
 	testcheck.RequireNoError(t, err)
 	gatewayURL := "http://" + f.listener.Addr().String()
 	_, err = testbed.NewStockAptRoot(f.root.Host, f.root.Directory, f.workload.ExportKeyring(), gatewayURL)
@@ -243,7 +243,7 @@ func TestAptUpgradesWithoutAnUpdateAfterDisable(t *testing.T) {
 	f := newAptFixture(t)
 	serveArchive(t, f.listener, f.archive, Config{})
 	f.runUpdate()
-	_, err := aptconfig.System{Root: f.root.Directory}.Disable()
+	_, err := aptconfig.System{Root: f.root.Directory}.Disable("/usr/bin/pkgswarm")
 	testcheck.RequireNoError(t, err)
 	f.runUpgrade()
 	f.expectMirrorRequestCount(aptPackageCount)

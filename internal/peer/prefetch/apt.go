@@ -34,6 +34,8 @@ type AptQuery struct {
 	System aptconfig.System
 	// ArchiveURLs identifies the archive's sources, besides the URLs of "pkgswarm apt enable".
 	ArchiveURLs aptconfig.ArchiveURLs
+	// Swarm has the name and the root key by which the query finds the peer's archive among those of apt.
+	Swarm aptprotocol.Overrides
 	// GatewayURL is the URL of the peer's gateway. If RequiresUse is set, the plan is empty unless apt is enabled
 	// or the source names that URL.
 	GatewayURL  string
@@ -52,6 +54,7 @@ func (q AptQuery) Run(ctx context.Context) (Plan, error) {
 	} else if err != nil {
 		return Plan{}, err
 	}
+	configuration = q.selectOwnArchive(configuration)
 	q.ArchiveURLs = slices.Concat(q.ArchiveURLs, []string{q.GatewayURL}, configuration.Settings().ArchiveURLs)
 	targets, err := q.System.ListIndexTargets(ctx)
 	if err != nil {
@@ -88,6 +91,23 @@ func (q AptQuery) Run(ctx context.Context) (Plan, error) {
 		plan.InstalledSize = aptprotocol.ReadInstalledSizes(q.ListsDirectory).SumSizes(uris)
 	}
 	return plan, err
+}
+
+// selectOwnArchive selects the archive of the peer's swarm, or else one whose swarm is unknown and whose gateway
+// is the peer's. The default archive may be the peer's with any gateway, such as that of a container's host.
+func (q AptQuery) selectOwnArchive(configuration aptconfig.Configuration) aptconfig.Configuration {
+	name := aptconfig.NoArchive
+	for _, archive := range configuration.ListArchives() {
+		selection := configuration.SelectArchive(archive.Name)
+		recorded := aptprotocol.LoadOverrides(selection)
+		if recorded.IsSameSwarm(q.Swarm) {
+			return selection
+		}
+		if recorded.SwarmName == "" && (archive.Name == "" || "http://"+archive.GatewayAddress == q.GatewayURL) {
+			name = archive.Name
+		}
+	}
+	return configuration.SelectArchive(name)
 }
 
 // needsTarget reports whether target is a Packages index of the archive that apt downloads.
