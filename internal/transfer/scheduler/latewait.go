@@ -59,19 +59,12 @@ func (s *Scheduler) countLateBytes() int64 {
 	}
 	totalBytes := schedule.receivedBytes + s.downlink.awaitedBytes
 	mirrorTime := schedule.sharedTime
-	if schedule.isMeasured {
+	if schedule.isMeasured || (s.isDownlinkFull() && !schedule.hasRequested) {
 		mirrorTime = max(mirrorTime, pacer.ComputeTransferTime(totalBytes, s.downlink.peakRate))
 	}
 	end := max(minScheduleEnd, scheduleStart+scaleDuration(mirrorTime, scheduleStretch))
 	dueBytes := int64(float64(totalBytes) * float64(elapsed-start) / float64(end-start))
 	return dueBytes - schedule.receivedBytes - int64(s.countOutstandingBytes())
-}
-
-// awaitsOnlyNeighbors reports whether the mirrors of a late wait are idle, because neighbors owe all of its rest.
-func (s *Scheduler) awaitsOnlyNeighbors() bool {
-	return s.spare.schedule.hasRequested && len(s.servers.requests) == 0 && s.hasSpareGrant() &&
-		s.now >= s.spare.pausedUntil && s.now-s.servers.mirrorPieceAt < serverWindowTime &&
-		s.downlink.awaitedBytes <= int64(s.downlink.inboundBytes) && s.countLateBytes() >= s.downlink.awaitedBytes/2
 }
 
 // indexRefresh is the time from the first to the latest wait for the large indexes of one refresh.

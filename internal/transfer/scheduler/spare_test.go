@@ -3,9 +3,11 @@ package scheduler
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/sessionpb"
 )
 
 func TestSpareRequestsStayWithinALimitedGrant(t *testing.T) {
@@ -68,6 +70,56 @@ func TestPausedWaitAsksForASupplementOnlyAfterItsGrantIsRefused(t *testing.T) {
 		})
 		if actual != isRefused {
 			t.Errorf("refused grant %v: actual request for a supplement %v", isRefused, actual)
+		}
+	}
+}
+
+func TestMirrorTakesOverTheLastPiecesOfARareBlobWithinTheStrictFloor(t *testing.T) {
+	r := newRecorder()
+	r.start(Download{Blob: missingBlob, HasPieceHashes: true, Demand: Demand{Client: 1}},
+		discovery.FileReply{HolderCount: 1})
+	r.receive(newCompleteOffer(missingBlob, 16))
+	r.HandleReply(discovery.Reply{Spare: &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes}})
+	for end := r.now + time.Second; r.now < end; r.advanceBy(10 * time.Millisecond) {
+		for len(r.requests) > 0 {
+			r.deliverRequest()
+		}
+	}
+	if actual := r.RemainingBytes(); actual != 0 {
+		t.Errorf("remaining bytes after 1 s beside a silent holder: expected 0, actual %d", actual)
+	}
+}
+
+func TestVoteOnMirrorsDependsOnTheStormAndTheDownlink(t *testing.T) {
+	for name, test := range map[string]struct {
+		// mirrorShare is the mirrors' rate in median uplinks.
+		mirrorShare       float64
+		idleNeighborCount int
+		isDownlinkFull    bool
+		expected          discovery.MirrorVote
+	}{
+		"storm":                  {1, 0, false, discovery.MirrorsCongested},
+		"storm and fast mirrors": {minStormMirrorShare, 0, false, discovery.MirrorsFast},
+		"busy day":               {1, 30, false, discovery.MirrorsFast},
+		"slow mirrors":           {0.1, 30, false, discovery.MirrorsCongested},
+		"full downlink":          {0.1, 30, true, discovery.MirrorsUnmeasured},
+	} {
+		r := newRecorder()
+		for neighborIndex := range minRelayFanOut + test.idleNeighborCount {
+			id := discovery.PeerID(10 + neighborIndex)
+			r.AddNeighbor(id, RemoteNeighbor)
+			if neighborIndex < minRelayFanOut {
+				r.HandleMessage(id, &sessionpb.Message{SubscribedKeys: []uint64{uint64(missingBlob.Key)}})
+			}
+		}
+		r.spare.reportPeriod = reportPeriod{
+			reportedAt: r.now - time.Second, isNeeded: true, mirrorBytes: int64(test.mirrorShare * defaultUploadRate),
+		}
+		if test.isDownlinkFull {
+			r.spare.fullUntil = r.now + time.Second
+		}
+		if actual := r.endReportPeriod(); actual != test.expected {
+			t.Errorf("%s: expected vote %v, actual %v", name, test.expected, actual)
 		}
 	}
 }
