@@ -39,6 +39,7 @@ The rules were added together, so the storm shows only their sum. Each was found
 | Six `lan` peers needed 5.4 s for 16 MB over an unlimited link | The lease holder fetched only as fast as an unmeasured LAN pacer promised to forward. | No forwarding limit without a wide-area subscriber and a rate limit. |
 | 1.8 of 2 MB came from the origin beside a cache | The tracker does not count a `lan` holder and gave a lease, which was used before the cache's session opened. | With a site, servers wait while a LAN holder is expected. |
 | The same, after that rule | It excluded downloads at the supplement level, which a file without known sources reaches at once. | Only the fallback level is exempt. |
+| 5 to 8 of 80 MB came from a mirror while a cache delivered for 7 s | A file without a counted holder or an origin session did not wait for its turn behind others. | It does while the LAN probably has it. |
 | A `lan` peer without a site waited 12 s for 2 MB | The tracker counted on a holder behind the same router, in another subnet. | Without any neighbor, it falls back within 1 s. |
 
 A first guess for the cache's failure was its redial interval of 1 s. That was a defect too, but not the cause.
