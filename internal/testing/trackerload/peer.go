@@ -19,6 +19,9 @@ import (
 	"pkgswarm/internal/transfer/trackerclient"
 )
 
+// leaseRenewalInterval is that of the scheduler.
+const leaseRenewalInterval = sourcetable.LeaseDuration * 7 / 10
+
 // peer sends the announces of a recorded machine through the production tracker client. What depends on the
 // replies is not recorded: connect requests, lease renewals, and repeated requests.
 type peer struct {
@@ -44,6 +47,8 @@ type peer struct {
 	onNextState func()
 	// isWaiting repeats the last wait report.
 	isWaiting bool
+	// isRenewing is set while a call of renewLeases is scheduled.
+	isRenewing bool
 	// retryAt is the earliest time of a background request.
 	retryAt time.Time
 	// generation is the one that the peer reports.
@@ -288,21 +293,28 @@ func (p *peer) recordLease(d *download) {
 		p.leases = map[index.BlobKey]int64{}
 	}
 	p.leases[d.request.Key] = d.request.Size
-	if !d.isRenewalRequired {
-		d.isRenewalRequired = true
-		p.scheduleRenewal(d.request.Key)
+	d.isRenewalRequired = true
+	if !p.isRenewing {
+		p.isRenewing = true
+		time.AfterFunc(leaseRenewalInterval, p.renewLeases)
 	}
 }
 
-func (p *peer) scheduleRenewal(key index.BlobKey) {
-	time.AfterFunc(sourcetable.LeaseDuration/3, func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if d := p.findDownload(key); d != nil {
-			p.sendAnnounce(discovery.Announce{Requests: []discovery.FileRequest{{Key: key, Size: d.request.Size}}})
-			p.scheduleRenewal(key)
+// renewLeases sends one announce for all leases, and repeats that while there are any.
+func (p *peer) renewLeases() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var announce discovery.Announce
+	for _, d := range p.downloads {
+		if d.isRenewalRequired {
+			renewal := discovery.FileRequest{Key: d.request.Key, Size: d.request.Size}
+			announce.Requests = append(announce.Requests, renewal)
 		}
-	})
+	}
+	if p.isRenewing = len(announce.Requests) > 0; p.isRenewing {
+		p.sendAnnounce(announce)
+		time.AfterFunc(leaseRenewalInterval, p.renewLeases)
+	}
 }
 
 // recordAnswer ends the wait of every announce for the reply about key.
