@@ -37,6 +37,8 @@ type Result struct {
 	HeldFileLeaseCount int `json:"held_file_lease_count"`
 	// DisconnectCount counts the times that a peer found no tracker.
 	DisconnectCount int `json:"disconnect_count"`
+	// DialsPerPeer counts the connections that peers have opened since the publish.
+	DialsPerPeer float64 `json:"dials_per_peer"`
 	// ReconnectSeconds runs from the fault until the last new connection.
 	ReconnectSeconds float64 `json:"reconnect_seconds,omitzero"`
 

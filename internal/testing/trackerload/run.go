@@ -16,6 +16,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -102,6 +103,7 @@ type run struct {
 	trackers *trackerSet
 	// peerTraffic is counted at the peers' ends.
 	peerTraffic trafficCounters
+	dialCount   atomic.Int64
 }
 
 // Run connects the peers, publishes a head, and replays the recording.
@@ -213,6 +215,7 @@ func (r *run) dialTracker(ctx context.Context, source netip.Addr, address string
 	if err != nil {
 		return nil, err
 	}
+	r.dialCount.Add(1)
 	return countingConn{conn, &r.peerTraffic}, nil
 }
 
@@ -260,6 +263,7 @@ func (r *run) runStorm(ctx context.Context) error {
 	}
 	r.peerTraffic.readBytes.Store(0)
 	r.peerTraffic.readCount.Store(0)
+	r.dialCount.Store(0)
 	r.Logger.Info("replaying", "duration", r.Recording.Config.Duration)
 	start := time.Now()
 	faultAt, end := start.Add(r.Recording.Config.Window/2), start.Add(r.Recording.Config.Duration)
@@ -289,6 +293,7 @@ func (r *run) runStorm(ctx context.Context) error {
 	r.result.LinkBytesPerPeer = float64(finalUsage.linkBytes-initialUsage.linkBytes) / peerCount
 	r.result.PeerBytesPerPeer = float64(r.peerTraffic.readBytes.Load()) / peerCount
 	r.result.ReadsPerPeer = float64(r.peerTraffic.readCount.Load()) / peerCount
+	r.result.DialsPerPeer = float64(r.dialCount.Load()) / peerCount
 	r.result.addPeerMeasurements(r.peers, sizes, faultAt)
 	return err
 }
