@@ -22,7 +22,7 @@ const (
 	minBusySourceCount = 3
 	// Shed work returns after minRetryDelay at the earliest, at retryRatePerCore per second.
 	minRetryDelay    = time.Second
-	retryRatePerCore = 250
+	retryRatePerCore = 500
 	// The connect requests for one peer are batched for connectDelayPerPercent of utilization, within these limits.
 	// They are most of a tracker's writes.
 	connectDelayPerPercent = 5 * time.Millisecond

@@ -16,7 +16,10 @@ import (
 
 const (
 	// dialStagger is the time that one tracker gets before the next is dialed as well.
-	dialStagger = 750 * time.Millisecond
+	// It grows to a staggerDivisor-th of the reconnect window, because more dials would multiply a flood of handshakes.
+	dialStagger    = 750 * time.Millisecond
+	maxDialStagger = 3 * time.Second
+	staggerDivisor = 8
 	// disconnectTimeout is the time without a connection after which OnDisconnect is called.
 	disconnectTimeout = 4 * time.Second
 	// activityTimeout is the time after its last request for which a peer counts as active.
@@ -164,7 +167,7 @@ func (c *Client) connectToFirst(ctx context.Context, trackers []index.Tracker) (
 			trackers, pendingCount = trackers[1:], pendingCount+1
 		}
 		select {
-		case <-time.After(dialStagger):
+		case <-time.After(min(max(c.computeReconnectWindow()/staggerDivisor, dialStagger), maxDialStagger)):
 		case <-disconnectTimer:
 			c.reportDisconnect(dialContext, errors.Join(failures, context.DeadlineExceeded))
 		case result := <-results:
