@@ -16,7 +16,7 @@ const (
 	OriginHeapGrowth = 192 << 20
 
 	// trackerGCPercent keeps a tracker under 24 kB of resident memory for each peer.
-	trackerGCPercent = 50
+	trackerGCPercent = 80
 	// A collection scans every goroutine's stack, so the heap may grow by growthPerStackByte times their used size.
 	// That exceeds PeerHeapGrowth only with about a thousand requests in progress.
 	growthPerStackByte = 8

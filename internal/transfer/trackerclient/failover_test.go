@@ -119,3 +119,27 @@ func TestLostConnectionIsDemandedOnlyIfAClientAwaitsAReply(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondTrackerIsDialedLaterInALargeSwarm(t *testing.T) {
+	for peerCount, expected := range map[int]time.Duration{
+		100: dialStagger, 32_000: 2 * time.Second, 1e6: maxDialStagger,
+	} {
+		testcheck.RunInBubble(t, func(t *testing.T) {
+			dialTimes := make(chan time.Time, 2)
+			c := New(Config{
+				Logger: slog.New(slog.DiscardHandler), OnDisconnect: func() {},
+				DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+					dialTimes <- time.Now()
+					<-ctx.Done()
+					return nil, ctx.Err()
+				},
+			})
+			c.trackerPeerCount = peerCount
+			_, err := c.connectToFirst(t.Context(), []index.Tracker{{Address: "127.0.0.1:1"}, {Address: "127.0.0.1:2"}})
+			testcheck.RequireError(t, err, context.DeadlineExceeded)
+			if first, second := <-dialTimes, <-dialTimes; second.Sub(first) != expected {
+				t.Errorf("%d peers: expected %v between the dials, actual %v", peerCount, expected, second.Sub(first))
+			}
+		})
+	}
+}
