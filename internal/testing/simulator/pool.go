@@ -196,6 +196,9 @@ func (n *node) sendHTTPRequest(r *serverRequest, t *transfer) {
 // handleNotFound probes all other mirrors at once, which takes a connection and a request. All mirrors
 // synchronize together, so none has the blob.
 func (n *node) handleNotFound(r *serverRequest, t *transfer) {
+	if r.EndsAtFirstMiss {
+		r.candidates = nil
+	}
 	var probeTime time.Duration
 	for _, h := range r.candidates {
 		probeTime = max(probeTime, 4*n.computeDelay(h.server.host))

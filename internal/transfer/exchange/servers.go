@@ -21,6 +21,7 @@ func (e *Exchange) buildPoolRequest(d *download, request *scheduler.ServerReques
 		RequiresTLS: len(d.waiters) > 0 &&
 			!slices.ContainsFunc(d.waiters, func(w *waiter) bool { return !w.requiresTLS }),
 		UsesSpareCapacity: request.UsesSpareCapacity,
+		EndsAtFirstMiss:   request.EndsAtFirstMiss,
 		IsInterruptible:   true,
 		IgnoresMisses:     request.IsRetry || (request.UsesSpareCapacity && d.location.IsRetired),
 	}

@@ -36,6 +36,7 @@ type fetch struct {
 	resumable           []resumableServer
 	hasStalled          bool // a transfer stalled
 	failures            []string
+	lastErr             error
 	hasTransientFailure bool
 	hasBusyServer       bool
 	hasPendingServer    bool
@@ -99,10 +100,14 @@ func (f *fetch) tryServers(ctx context.Context) error {
 	hasCandidate := len(candidates) > 0
 	// A probe of the only remaining server would cost a round trip and save none.
 	for skipsProbe := hasCandidate && !f.pool.needsProbe(candidates[0]); skipsProbe || len(candidates) == 1; {
+		f.lastErr = nil
 		if isDone, err := f.tryServer(ctx, candidates[0], len(candidates) > 1); isDone {
 			return err
 		}
 		candidates, skipsProbe = slices.DeleteFunc(candidates[1:], f.hasAsked), false
+		if f.EndsAtFirstMiss && errors.Is(f.lastErr, ErrNotFound) {
+			candidates = nil
+		}
 	}
 	if isDone, err := f.tryProbedServers(ctx, candidates); isDone {
 		return err
@@ -175,6 +180,7 @@ func (f *fetch) tryProbedServers(ctx context.Context, candidates []*server) (isD
 
 func (f *fetch) addFailure(target *server, err error) {
 	f.failures = append(f.failures, fmt.Sprintf("%s: %v", target, err))
+	f.lastErr = err
 	// A content server never answers 403, so that status comes from a proxy.
 	isBlocked := f.Source == ContentServers && errors.Is(err, errForbidden)
 	f.hasPendingServer = f.hasPendingServer || isFilePending(err)

@@ -100,3 +100,23 @@ func TestMirrorWithARateSendsNoWholeFileForAGrantedRange(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestThatEndsAtFirstMissProbesOtherMirrorsOnlyAfterAFailure(t *testing.T) {
+	for status, expected := range map[int]struct {
+		err               error
+		otherRequestCount int64
+	}{
+		http.StatusNotFound:   {ErrNotFound, 0},
+		http.StatusBadGateway: {nil, 1},
+	} {
+		runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+			mirrors := f.startMirrors(f.startServer(f).url, mirrortest.RespondWithStatus(status)(f), f)
+			f.rankFirst(mirrors[0])
+			request := Request{PieceCount: 1, UsesSpareCapacity: true, EndsAtFirstMiss: true}
+			checkError(t, f.publishBlob(100).fetchRequest(t.Context(), request), expected.err)
+			checkCount(t, "requests to the second mirror", mirrors[1].requestCount.Load(), expected.otherRequestCount)
+			// The next request omits the first mirror.
+			checkError(t, f.publishBlob(100).fetchRequest(t.Context(), request), nil)
+		})
+	}
+}

@@ -12,7 +12,7 @@ import (
 var (
 	// ErrUnavailable reports that no server of a source delivered the requested pieces.
 	ErrUnavailable = errors.New("no server delivered the content")
-	// ErrNotFound accompanies ErrUnavailable if every server lacks the content.
+	// ErrNotFound accompanies ErrUnavailable if every server that was asked lacks the content.
 	// Without it a server failed or was in backoff, so a prompt retry may succeed.
 	ErrNotFound = errors.New("not found")
 	// ErrBusy accompanies ErrUnavailable if a server answers 429 or 503, and fewer connections do not help.
@@ -46,6 +46,8 @@ type Request struct {
 	IsInterruptible bool
 	// IgnoresMisses includes the mirrors that have recently lacked another file, and records no miss.
 	IgnoresMisses bool
+	// EndsAtFirstMiss omits the probes of the other servers if the best one lacks the content.
+	EndsAtFirstMiss bool
 }
 
 // FetchPieces stores the pieces of request. It first gets the piece hash list if the file lacks it,
