@@ -60,3 +60,14 @@ Single runs of `slow-link` (1 MB) on a busy host:
 
 The servers still send about twice the needed bytes, against 1.2 times with stock apt. The likely cause is that
 three or four connections overflow the link's queue.
+
+## Probes in a storm
+
+The 12 requests above were counted for one peer. In a storm every waiting client asks for spare capacity, so every peer connected to every stale mirror, every 8 s.
+With 5,000 peers and 65 mirrors, [the mirrors sent 106 MB without a single piece](where-the-time-goes.md); with 1,000 and 12, 8 MB. Over TLS each probe would cost several times more.
+
+A request for spare capacity now ends at its first miss while an awaited file has 32 other downloaders. Together they still find a synchronized mirror, and pass its
+pieces on. A lease holder, and a request whose mirror fails, still probe all. The cost is that one such client may miss a mirror that has the file, for 5 to 10 s.
+In 8 simulated storms of 250 peers and 12 mirrors (seeds 101 to 104, in sync after 8 and 30 s), p99 changed by -0.6 to +0.6 s. No run had mirrors that synchronize at different times.
+
+Sharing the mirrors' generations through the tracker would need no probes at all, but a new message and trust in the peers' reports. It was not built.
