@@ -151,6 +151,7 @@ The last column names what a later entry replaces.
 | [simulator-calibration](simulator-calibration.md) | Why the simulator overstated offload | |
 | [parallel-simulator](parallel-simulator.md) | Simulating 50,000 peers | |
 | [multi-host](multi-host.md) | Storms on separate machines | |
+| [where-the-time-goes](where-the-time-goes.md) | Storms of 1,000 and 5,000 real peers, phase by phase | |
 | [early-measurements](early-measurements.md) | Capacity, longevity and storage figures of version 0.1 | |
 | [measurements-before-0.2.1](measurements-before-0.2.1.md) | Storms, random workloads and other scenarios before 0.2.1 | |
 | [scenario-library](scenario-library.md) | One library and one runner for the scenarios | |
