@@ -82,7 +82,7 @@ Reference storm, 1,000 peers: 12.4 s until 99% are done.
 |---|---|---|
 | 7.2 | The publish. The origin sends both replicas their copy at once, although a majority needs one. | 68 MB of copies on a full link, then about 1 s of round trips |
 | 3 | The ramp. | The uplinks are under 25% full until second 2, and reach 90% at second 6. The prefetch storm reaches it at second 11. |
-| About 2 | Duplicates (1.6% of the demand), and the end, in which only lagging machines download. | From second 6 to 22 the uplinks are 92 to 99% full. |
+| The rest | Duplicates (1.6% of the demand), and the end, in which only lagging machines download. | From second 6 to 22 the uplinks are 92 to 99% full. |
 
 The copy was not changed. Sending to one replica first would halve it, but it loses if that replica's link is the slower one, reads a large publish
 twice, and moves the second copy into the ramp. Sending each replica half, which they then exchange, avoids all three and needs a new protocol. Neither was built.
@@ -116,7 +116,7 @@ Run A. A third of the machines skip these storms, so the bound is that of the up
 
 | Fault, in seconds after the acknowledgement | Bound, s | p50; p99, s | Server MB |
 |---|---|---|---|
-| The origin is suspended at 0, loses power at 1 and restarts at 7. A tracker and 100 peers lose power from 9 to 21. | 20.2 | 32.8; 35.1. The restarted peers: 38.0; at most 42.4 | 116 |
+| The origin is suspended at 0, loses power at 2 and restarts at 6. A tracker and 100 peers lose power from 9 to 21. | 20.2 | 32.8; 35.1. The restarted peers: 38.0; at most 42.4 | 116 |
 | A site with 330 peers, a tracker and four mirrors is cut off from 2 to 34. | 12.3 | Connected: 23; 28.0. Cut off: 40.3; 43.5 | 169 |
 
 The cut-off peers refused `InRelease` until the partition ended, because nothing confirmed their generation. One also refused a package, and its client repeated the request.
@@ -131,7 +131,7 @@ The checker read 186,203, 692,400 and 124,923 events of A, B and C. It found no 
   Their final listings, under 0.5 s later, have every file.
 
 Some peers with real apt answered it with 504 when no piece arrived at first, and logged that no mirror is reachable. The likely cause is that the mirrors
-had no archive when those peers started, and nothing had asked one since. apt then used its next source, and every such upgrade succeeded.
+had no archive when those peers started, and nothing had asked one since. Every such upgrade succeeded.
 
 ## Mistakes of the benchmark
 
