@@ -112,7 +112,7 @@ func newRunPackageStormCommand() *cobra.Command {
 }
 
 func writePackageStormReport(command *cobra.Command, report *packagestorm.Report, path string) error {
-	fmt.Fprint(command.OutOrStdout(), report.FormatTable())
+	fmt.Fprint(command.OutOrStdout(), report.FormatPhases(), report.FormatTable())
 	encoded, err := json.Marshal(report)
 	if err := errors.Join(err, os.WriteFile(path, encoded, 0o644)); err != nil {
 		return err

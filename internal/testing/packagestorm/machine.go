@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/testing/testbed"
@@ -28,7 +27,7 @@ name=$2$(sed -n 's/^Multi-Arch: same/:amd64/p' DEBIAN/control) && rm DEBIAN/cont
 for file in $(ls DEBIAN); do mv "DEBIAN/$file" "var/lib/dpkg/info/$name.$file"; done && rm -rf DEBIAN etc &&
 mv "$3.new" "$3"`
 
-const samplingInterval = 250 * time.Millisecond
+const prefetchPollingInterval = 500 * time.Millisecond
 
 // unpackMutex serializes the machines of one process, which share the unpacked packages.
 var unpackMutex sync.Mutex
@@ -210,11 +209,10 @@ func (u *upgrader) measureUpgrade(ctx context.Context) MachineResult {
 	}
 	result := MachineResult{
 		MachineIndex: u.machineIndex, Class: machine.Class.Name, Lag: u.HistoryGenerationCount - machine.Generation,
-		PackageBytes: workload.SumSizes(upgrade.Files),
+		PackageBytes: workload.SumSizes(upgrade.Files), DownlinkRate: float64(machine.Class.Downlink),
 	}
 	before, beforeErr := u.peer.FetchStatus(ctx)
-	linkBefore, linkBeforeErr := u.link.ReadCounters()
-	initialSeconds, _ := readTreeUsage(u.peer.Process().PID())
+	meter := newUsageMeter(u, startTime)
 	finished := make(chan error)
 	go func() { finished <- u.runUpgrade(ctx, upgrade, startTime, &result) }()
 	var err error
@@ -224,18 +222,17 @@ func (u *upgrader) measureUpgrade(ctx context.Context) MachineResult {
 			result.Wait, isRunning = time.Since(startTime), false
 		case <-time.After(samplingInterval):
 		}
-		seconds, residentBytes := readTreeUsage(u.peer.Process().PID())
-		result.CPUSeconds = seconds - initialSeconds
-		result.PeakResidentBytes = max(result.PeakResidentBytes, residentBytes)
+		meter.addSample()
 	}
 	after, afterErr := u.peer.FetchStatus(ctx)
-	linkAfter, linkAfterErr := u.link.ReadCounters()
 	result.PayloadBytes = sumReceivedBytes(after) - sumReceivedBytes(before)
-	result.LinkBytes = linkAfter.ReceivedBytes - linkBefore.ReceivedBytes
+	last := meter.samples[len(meter.samples)-1]
+	result.Samples, result.PeakResidentBytes = meter.samples, meter.peakResidentBytes
+	result.CPUSeconds, result.LinkBytes = last.CPUSeconds, last.ReceivedBytes
 	if err == nil && !u.Prefetch {
 		result.PlainBytes, err = u.verifyCache(upgrade)
 	}
-	if err := errors.Join(err, beforeErr, afterErr, linkBeforeErr, linkAfterErr); err != nil {
+	if err := errors.Join(err, beforeErr, afterErr, meter.err); err != nil {
 		result.Error = err.Error()
 	}
 	return result
@@ -265,7 +262,7 @@ func (u *upgrader) waitForPrefetch(ctx context.Context, upgrade workload.Upgrade
 	ctx, cancel := context.WithTimeout(ctx, u.Timeout)
 	defer cancel()
 	for files := slices.Clone(upgrade.Files); len(files) > 0; {
-		time.Sleep(2 * samplingInterval)
+		time.Sleep(prefetchPollingInterval)
 		listed, err := u.peer.ListFiles(ctx)
 		if err != nil {
 			return fmt.Errorf("wait for the prefetch of %d files: %w", len(files), err)
@@ -278,22 +275,4 @@ func (u *upgrader) waitForPrefetch(ctx context.Context, upgrade workload.Upgrade
 		})
 	}
 	return nil
-}
-
-// readTreeUsage sums the usage of a process and its descendants. It omits a process that ends meanwhile.
-func readTreeUsage(processID int) (cpuSeconds float64, residentBytes int64) {
-	const ticksPerSecond = 100
-	process, err := procfs.NewProc(processID)
-	if err != nil {
-		return 0, 0
-	}
-	if stat, err := process.Stat(); err == nil {
-		cpuSeconds = stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond
-		residentBytes = int64(stat.ResidentMemory())
-	}
-	for _, childID := range testbed.ListChildren(processID) {
-		childSeconds, childBytes := readTreeUsage(childID)
-		cpuSeconds, residentBytes = cpuSeconds+childSeconds, residentBytes+childBytes
-	}
-	return cpuSeconds, residentBytes
 }

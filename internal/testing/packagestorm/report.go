@@ -30,6 +30,9 @@ type MachineResult struct {
 	// CPUSeconds and PeakResidentBytes cover the peer and its workers.
 	CPUSeconds        float64
 	PeakResidentBytes int64
+	// DownlinkRate is in bytes per second.
+	DownlinkRate float64
+	Samples      []Sample
 }
 
 // Report is the result of a run.
