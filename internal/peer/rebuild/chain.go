@@ -33,6 +33,8 @@ type chain struct {
 	isBaseUnverified bool
 	// lacksOptionalFiles is set if the base is only installed, and may lack some of its documentation.
 	lacksOptionalFiles bool
+	// isPending is set if the origin is still building the deltas. deltas then has one element without segments.
+	isPending bool
 }
 
 // chainDelta holds the segments of one delta. The embedded entry is the first. An absent segment has Size zero.
@@ -60,6 +62,8 @@ type LateDeltas interface {
 	Resolve(pending index.Entry) (segments [index.MaxDeltaSegmentCount]index.Entry, isKnown bool)
 	// FetchResults returns once Resolve knows the deltas that are already built, or after a short timeout.
 	FetchResults(ctx context.Context, pending []index.Entry)
+	// WaitForAny returns once Resolve knows one of pending, or ctx ends.
+	WaitForAny(ctx context.Context, pending []index.Entry)
 }
 
 // findChain returns the cheapest chain that yields form and is smaller than the package at location.
@@ -76,6 +80,22 @@ func (r *Rebuilder) listPendingDeltas(location index.Location) (pending []index.
 		return nil
 	}
 	return pending
+}
+
+// waitForChain reports whether the pending deltas have given the package at location a chain that yields form.
+// It returns false once none is pending, or ctx ends.
+func (r *Rebuilder) waitForChain(
+	ctx context.Context, location index.Location, form delta.Form, pending []index.Entry,
+) bool {
+	for len(pending) > 0 && ctx.Err() == nil {
+		r.config.LateDeltas.WaitForAny(ctx, pending)
+		// In this order, a result that arrives between the two searches is not missed.
+		pending = r.listPendingDeltas(location)
+		if _, isFound := r.findChain(location, form); isFound {
+			return true
+		}
+	}
+	return false
 }
 
 // ListAwaitedDeltas returns the pending deltas that may let the machine rebuild entry, unless it already can.

@@ -22,6 +22,9 @@ const (
 	// Until the delta's header arrives, the package counts as parts of typicalPartSize with typicalCompressionRatio.
 	typicalPartSize         = 6 << 20
 	typicalCompressionRatio = 4
+	// headerRequestSize limits the request for a delta of several parts until its header has arrived. The pieces arrive
+	// in any order, and only the header tells which parts are worth their deltas.
+	headerRequestSize = 256 << 10
 	// After streamingDelay, a rebuild downloads the piece hash list, so that it can store each part as it ends.
 	// A shorter one is verified by the package's hash, and needs no source of the package.
 	streamingDelay = 20 * time.Second
@@ -91,6 +94,10 @@ func newJob(r *Rebuilder, location index.Location, chain chain, plain plainlist.
 	j.earlierDeltas, j.lastDelta = deltas[:len(deltas)-1], deltas[len(deltas)-1]
 	j.lastDelta.needsHints = plain.Size == 0
 	j.plan.DeltaRatio = float64(j.sumDeltaSizes()) / float64(location.Size)
+	if j.plan.IsDeltaPending = chain.isPending; chain.isPending {
+		// All machines then download the same packages, the smallest first, and few are incomplete at the switch.
+		j.plan.DeltaRatio = 1 + 1/float64(location.Size)
+	}
 	j.parts = estimateParts(j.lastDelta, location.Size, plainSize)
 	return j
 }
@@ -334,7 +341,7 @@ func (j *job) updateRequests(ctx context.Context, parts []planner.Part) (err err
 			targetRanges = append(targetRanges, part.Target)
 		case planner.RequestNothing:
 		}
-		if parts[partIndex].State == planner.Failed && j.targetError != nil {
+		if (parts[partIndex].State == planner.Failed || j.chain.isPending) && j.targetError != nil {
 			return j.targetError
 		}
 	}
@@ -343,16 +350,22 @@ func (j *job) updateRequests(ctx context.Context, parts []planner.Part) (err err
 	}
 	j.rebuilder.mutex.Lock()
 	deltaContext := demand.WithProcessingTime(ctx, j.plan.ProcessingTime/processingTimeDivisor)
+	isDeltaOverdue := j.plan.IsDeltaOverdue
 	j.rebuilder.mutex.Unlock()
 	firstByte := delta.Range{Size: 1}
 	if len(deltaRanges) > 0 {
+		if j.headerSize == 0 && len(j.parts) > 1 {
+			deltaRanges = []delta.Range{{Size: headerRequestSize}}
+		}
 		deltaRanges = append(deltaRanges, firstByte)
 		for _, download := range j.earlierDeltas {
 			err = errors.Join(err,
 				download.requestRanges(deltaContext, []delta.Range{download.wholeRange()}, j.planChanges))
 		}
 	}
-	err = errors.Join(err, j.lastDelta.requestRanges(deltaContext, deltaRanges, j.planChanges))
+	if !isDeltaOverdue {
+		err = errors.Join(err, j.lastDelta.requestRanges(deltaContext, deltaRanges, j.planChanges))
+	}
 	if j.worker.Form == delta.FormPublished && j.worker.Output != nil &&
 		time.Since(j.worker.startTime) > streamingDelay {
 		// The piece hash list arrives with any piece.

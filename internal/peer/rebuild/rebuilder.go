@@ -43,6 +43,8 @@ const (
 	maxWorkerCount = 8
 	// planningInterval separates the samples of the network's rate, and the plans that no event causes.
 	planningInterval = 25 * time.Millisecond
+	// samplingInterval replaces it while there is no job and the rate is measured.
+	samplingInterval = 250 * time.Millisecond
 )
 
 // Network is the part of the piece exchange that a [Rebuilder] uses.
@@ -209,7 +211,8 @@ func (r *Rebuilder) Fetch(ctx context.Context, location index.Location) error {
 
 // rebuildPackage returns when the package is complete or has no usable delta, or with its plain form.
 func (r *Rebuilder) rebuildPackage(ctx context.Context, location index.Location, plain plainlist.Form) *PlainFile {
-	if pending := r.listPendingDeltas(location); len(pending) > 0 {
+	pending := r.listPendingDeltas(location)
+	if len(pending) > 0 {
 		r.config.LateDeltas.FetchResults(ctx, pending)
 	}
 	form := delta.FormPublished
@@ -220,16 +223,41 @@ func (r *Rebuilder) rebuildPackage(ctx context.Context, location index.Location,
 		if !isAwaited(ctx) && !r.waitForInstallation(ctx, location.SHA256) {
 			break
 		}
-		chain, isFound := r.findChain(location, form)
-		if !isFound {
+		var file *PlainFile
+		var isFailed bool
+		if len(pending) > 0 {
+			pending = r.listPendingDeltas(location)
+		}
+		if chain, isFound := r.findChain(location, form); isFound {
+			file, isFailed = r.runOrAwaitJob(ctx, location, chain, plain)
+		} else if len(pending) > 0 && isAwaited(ctx) {
+			isFailed = r.downloadUntilChain(ctx, location, form, pending)
+		} else {
 			break
 		}
-		file, isFailed := r.runOrAwaitJob(ctx, location, chain, plain)
 		if file != nil || isFailed || r.config.Store.IsComplete(location.SHA256) {
 			return file
 		}
 	}
 	return nil
+}
+
+// downloadUntilChain downloads the package at location until it is complete, or pending gives it a chain for form.
+func (r *Rebuilder) downloadUntilChain(
+	ctx context.Context, location index.Location, form delta.Form, pending []index.Entry,
+) (isFailed bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel()
+	watcher.Go(func() {
+		if r.waitForChain(ctx, location, form, pending) {
+			cancel()
+		}
+	})
+	pendingChain := chain{deltas: make([]chainDelta, 1), isPending: true}
+	_, isFailed = r.runOrAwaitJob(ctx, location, pendingChain, plainlist.Form{})
+	return isFailed
 }
 
 func isAwaited(ctx context.Context) bool { return demand.FromContext(ctx).Client != 0 }
@@ -249,7 +277,7 @@ func (r *Rebuilder) runOrAwaitJob(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	j := newJob(r, location, chain, plain, cancel)
-	j.plan.IsAwaited = isAwaited(ctx)
+	j.plan.IsAwaited, j.plan.Position = isAwaited(ctx), demand.FromContext(ctx).Position
 
 	r.mutex.Lock()
 	previous := r.jobs[location.SHA256]
@@ -298,14 +326,15 @@ func (r *Rebuilder) Run(ctx context.Context) {
 		case <-r.planRequests:
 		case <-timer.C:
 		}
-		if isBusy := r.planJobs(time.Now()); isBusy {
-			timer.Reset(planningInterval)
+		if delay := r.planJobs(time.Now()); delay > 0 {
+			timer.Reset(delay)
 		}
 	}
 }
 
-// planJobs updates the plan and wakes the jobs that it concerns. It reports whether anything is being fetched.
-func (r *Rebuilder) planJobs(now time.Time) bool {
+// planJobs updates the plan and wakes the jobs that it concerns. It returns the delay of the next plan, or
+// zero if nothing is being fetched.
+func (r *Rebuilder) planJobs(now time.Time) time.Duration {
 	receivedBytes := r.ReceivedBytes()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -324,5 +353,12 @@ func (r *Rebuilder) planJobs(now time.Time) bool {
 		}
 		j.wasActive = isActive
 	}
-	return len(r.jobs)+r.wholeCount > 0
+	switch {
+	case len(r.jobs)+r.wholeCount == 0:
+		return 0
+	case len(r.jobs) == 0 && r.planner.Network.IsMeasured(now):
+		return samplingInterval
+	default:
+		return planningInterval
+	}
 }

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -20,13 +19,16 @@ type schedule struct {
 // It omits the groups that are complete.
 func (p *Planner) iterateUnits(yield func(*Package, []Part) bool) {
 	for _, pkg := range p.queue {
-		unitLength := 1
-		if pkg.IsIndivisible {
-			unitLength = max(len(pkg.Parts), 1)
-		}
-		for unit := range slices.Chunk(pkg.Parts, unitLength) {
+		for _, partIndex := range pkg.partOrder {
+			unit := pkg.Parts[partIndex : partIndex+1]
+			if pkg.IsIndivisible {
+				unit = pkg.Parts
+			}
 			if slices.ContainsFunc(unit, Part.IsNeeded) && !yield(pkg, unit) {
 				return
+			}
+			if pkg.IsIndivisible {
+				break
 			}
 		}
 	}
@@ -83,7 +85,7 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 		(shortUpgradeDuration - now.Sub(p.startTime)).Seconds(),
 		maxTimeShare*float64(current.networkBytes+savedBytes)/rate)
 	p.hasBacklog = p.hasBacklog || p.measureReadySeconds(now) > minBacklog.Seconds()
-	if p.hasBacklog && rate >= minFastRate {
+	if p.hasBacklog && rate >= minFastRate || !p.Network.IsMeasured(now) && !p.hasPlainPackage() {
 		toleratedTime = 0
 	}
 
@@ -114,7 +116,8 @@ func (p *Planner) assignUnits(
 ) schedule {
 	for pkg, unit := range p.iterateUnits {
 		total := sumParts(unit)
-		if pkg.IsIndivisible != isIndivisible || total.State == Failed {
+		lacksDelta := pkg.IsDeltaPending || pkg.IsDeltaOverdue && total.MissingDeltaBytes > 0
+		if pkg.IsIndivisible != isIndivisible || total.State == Failed || lacksDelta {
 			continue
 		}
 		if pkg.IsAwaited && !pkg.MinimizesBytes {
@@ -132,14 +135,20 @@ func (p *Planner) assignUnits(
 	return current
 }
 
-// estimateRate returns the network's rate. Without a measurement, a plain package starts with its delta, whose rebuild
-// is faster than most links. Other packages start as they would without deltas.
+// estimateRate returns the network's rate. Without a measurement it assumes one at which rebuilds still gain.
 func (p *Planner) estimateRate(now time.Time) float64 {
-	rate := p.Network.Rate(now)
-	if math.IsInf(rate, 1) && slices.ContainsFunc(p.queue, func(pkg *Package) bool { return pkg.IsIndivisible }) {
+	switch {
+	case p.Network.IsMeasured(now):
+		return p.Network.Rate(now)
+	case p.hasPlainPackage():
 		return max(p.Network.peakRate, assumedRate)
+	default:
+		return max(p.Network.peakRate, minFastRate)
 	}
-	return rate
+}
+
+func (p *Planner) hasPlainPackage() bool {
+	return slices.ContainsFunc(p.queue, func(pkg *Package) bool { return pkg.IsIndivisible })
 }
 
 // addUnit returns current with unit assigned, and the time at which the rebuild of unit ends.

@@ -10,6 +10,7 @@ package planner
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -18,10 +19,6 @@ import (
 const (
 	// requestLatency is the assumed time from a request for a delta to its first byte.
 	requestLatency = 300 * time.Millisecond
-	// The incomplete requested parts total windowDuration at the network's rate, and at least minWindowSize bytes.
-	// Without a limit all deltas would complete together, and the processor would be idle until then.
-	minWindowSize  = 8 << 20
-	windowDuration = 4 * time.Second
 	// The network leaves the processor's backlog alone if that ends within shortUpgradeDuration of the upgrade's
 	// start, and within maxTimeShare of the time that a download without deltas would still take.
 	shortUpgradeDuration = 30 * time.Second
@@ -29,11 +26,6 @@ const (
 	// That does not apply above minFastRate, once the deltas of plain packages were minBacklog ahead of the workers.
 	// Deltas alone do not fill such a link, so only whole packages show its rate.
 	minBacklog = 30 * time.Millisecond
-	// unmeasuredLookahead is the cost, for each worker, of the deltas to request before any rebuild has ended.
-	unmeasuredLookahead = 2 * time.Second
-	// packageLookahead is the cost, for each worker, of one package's deltas to request at once. The pieces of a
-	// blob arrive in any order, so its parts would otherwise all complete together.
-	packageLookahead = 3 * time.Second
 	// assumedRate, in bytes per second, is the least that a plan for plain packages assumes without a measurement.
 	assumedRate = 12.5e6
 	// No delta is requested for a client while the network delivers over minFastRate bytes per second, and over
@@ -41,14 +33,16 @@ const (
 	minFastRate    = 8e6
 	fastRateFactor = 1.5
 	maxControlCost = 10 * time.Millisecond
+	// rankCount is the number of classes into which the share of their delta divides the parts of a package.
+	rankCount = 8
 	// A running part is overdue after overdueFactor times its predicted duration.
 	overdueFactor = 1.5
 	// After these times without a received byte, the parts whose deltas were requested are downloaded instead.
 	// maxStallTimeout applies where bytes matter more than time. It is below the timeout of the gateway.
 	minStallTimeout = 15 * time.Second
 	maxStallTimeout = 75 * time.Second
-	// unmirroredStallTimeout replaces minStallTimeout for a delta that only the content servers have. A mirror may have
-	// the package while those are unreachable.
+	// After unmirroredStallTimeout, the network also fetches a package whose delta only the content servers have.
+	// A mirror may have the package while they are unreachable, or they may only be busy.
 	unmirroredStallTimeout = 2 * time.Second
 )
 
@@ -102,6 +96,8 @@ type Package struct {
 	IsIndivisible bool
 	// IsAwaited is set if a client waits. Other packages are rebuilt however long that takes.
 	IsAwaited bool
+	// Position is the index of the package among its client's requests, which are answered in that order.
+	Position uint64
 	// MinimizesBytes assigns every part to the processor, even if the network is faster.
 	MinimizesBytes bool
 	// ProcessingTime is set by [Planner.Update]: the time to rebuild this package and all after it in the queue.
@@ -116,13 +112,55 @@ type Package struct {
 	IsBaseUnverified bool
 	// HasLateDelta is set if one of the deltas followed its generation, so that no mirror has it.
 	HasLateDelta bool
+	// IsDeltaPending is set if the origin is still building the delta, so that only the network can supply the parts.
+	IsDeltaPending bool
+	// IsDeltaOverdue is set by [Planner.Update] from unmirroredStallTimeout until the late delta advances or has a
+	// source. The parts are downloaded meanwhile, and the caller keeps its last requests for the delta.
+	IsDeltaOverdue bool
 
 	// sortKey is DeltaRatio, or for a plain package the cost of each saved byte, in which fixed costs matter.
 	sortKey float64
+	// missingDeltaBytes is the sum over the parts at the last plan.
+	missingDeltaBytes int64
+	// partOrder lists the indexes of Parts in the processor's order.
+	partOrder []int
 	// missingBytes is the sum over the parts and their deltas. It has not changed since progressTime.
 	missingBytes int64
 	progressTime time.Time
 }
+
+// computeSortKey counts only the bytes that a rebuild would still save. A package that the network has begun therefore
+// moves to the end of the queue, and the plan does not alternate between the two sources.
+func (pkg *Package) computeSortKey() float64 {
+	if total := sumParts(pkg.Parts); pkg.IsIndivisible {
+		return total.Cost.Seconds() / float64(max(total.MissingBytes-total.DeltaSize, 1))
+	}
+	var size, missingBytes int64 = 1, 1
+	for _, part := range pkg.Parts {
+		if part.State == Pending && part.IsNeeded() {
+			size, missingBytes = size+part.Size, missingBytes+part.MissingBytes
+		}
+	}
+	return pkg.DeltaRatio * float64(size) / float64(missingBytes)
+}
+
+// sortParts puts the parts with the smallest share of delta first, like the packages of the queue. A kernel image has
+// a delta of half its size, and its modules one of an eighth.
+func (pkg *Package) sortParts() {
+	pkg.partOrder = pkg.partOrder[:0]
+	for partIndex := range pkg.Parts {
+		pkg.partOrder = append(pkg.partOrder, partIndex)
+	}
+	if pkg.IsIndivisible {
+		return
+	}
+	slices.SortStableFunc(pkg.partOrder, func(a, b int) int {
+		return cmp.Compare(pkg.Parts[a].computeRank(), pkg.Parts[b].computeRank())
+	})
+}
+
+// computeRank returns the delta's share of the part, rounded so that similar parts stay in the order of the package.
+func (p Part) computeRank() int64 { return rankCount * p.DeltaSize / max(p.MissingBytes, 1) }
 
 // isControlPart reports whether part is the small first part of a plain package. It runs beside the next part, because
 // a worker of its own would mostly wait for its process and for the next plan.
@@ -158,6 +196,8 @@ type Planner struct {
 	savedBytes int64
 	// hasDeltaFailure is set if the download of a delta has failed since startTime.
 	hasDeltaFailure bool
+	// hasStalled is set if the network has been silent for orderedWindowDuration since startTime.
+	hasStalled bool
 	// hasBacklog is set if the workers have been minBacklog behind since startTime.
 	hasBacklog bool
 	// baseSuccessCount and baseFailureCount count the parts with IsBaseUnverified that have ended since startTime.
@@ -168,7 +208,7 @@ type Planner struct {
 func (p *Planner) Add(pkg *Package, now time.Time) {
 	if len(p.queue) == 0 {
 		p.startTime, p.savedBytes, p.hasDeltaFailure = now, 0, false
-		p.baseSuccessCount, p.baseFailureCount, p.hasBacklog = 0, 0, false
+		p.baseSuccessCount, p.baseFailureCount, p.hasBacklog, p.hasStalled = 0, 0, false, false
 	}
 	p.queue = append(p.queue, pkg)
 }
@@ -209,10 +249,8 @@ func (p *Planner) FailPart(pkg *Package, partIndex int) {
 // downloads outside the queue.
 func (p *Planner) Update(now time.Time, otherBytes int64) {
 	for _, pkg := range p.queue {
-		pkg.sortKey = pkg.DeltaRatio
-		if total := sumParts(pkg.Parts); pkg.IsIndivisible {
-			pkg.sortKey = total.Cost.Seconds() / float64(max(total.Size-total.DeltaSize, 1))
-		}
+		pkg.sortParts()
+		pkg.sortKey = pkg.computeSortKey()
 	}
 	slices.SortStableFunc(p.queue, func(a, b *Package) int {
 		return cmp.Or(compareFlags(a.IsAwaited, b.IsAwaited), compareFlags(!a.IsIndivisible, !b.IsIndivisible),
@@ -280,14 +318,33 @@ func (p *Planner) Describe(now time.Time) []any {
 }
 
 // iterateParts yields the parts in the processor's order.
-func (p *Planner) iterateParts(yield func(*Package, *Part) bool) {
-	for _, pkg := range p.queue {
-		for partIndex := range pkg.Parts {
-			if !yield(pkg, &pkg.Parts[partIndex]) {
-				return
+func (p *Planner) iterateParts(yield func(*Package, *Part) bool) { iterateParts(p.queue)(yield) }
+
+func iterateParts(packages []*Package) iter.Seq2[*Package, *Part] {
+	return func(yield func(*Package, *Part) bool) {
+		for _, pkg := range packages {
+			for _, partIndex := range pkg.partOrder {
+				if !yield(pkg, &pkg.Parts[partIndex]) {
+					return
+				}
 			}
 		}
 	}
+}
+
+// sortForWorkers returns the queue with the assigned plain packages first, in the order of their responses. The client
+// then copies and hashes the earlier ones while the last parts run.
+func (p *Planner) sortForWorkers() []*Package {
+	computeRank := func(pkg *Package) uint64 {
+		if pkg.IsIndivisible && slices.ContainsFunc(pkg.Parts, func(part Part) bool { return part.isAssigned }) {
+			return pkg.Position
+		}
+		return math.MaxUint64
+	}
+	return slices.SortedStableFunc(slices.Values(p.queue), func(a, b *Package) int {
+		return cmp.Or(compareFlags(a.IsAwaited, b.IsAwaited), compareFlags(!a.IsIndivisible, !b.IsIndivisible),
+			cmp.Compare(computeRank(a), computeRank(b)))
+	})
 }
 
 // formSpeed describes the rebuilds of one form.
@@ -325,9 +382,11 @@ func (p *Planner) failStalledParts(now time.Time) {
 			timeout = minStallTimeout
 		}
 		isNetworkStalled := p.Network.measureStall(now) > timeout
-		if timeout == minStallTimeout && pkg.HasLateDelta && !pkg.HasDeltaSource {
-			isNetworkStalled = p.Network.measureStall(now) > unmirroredStallTimeout
-		}
+		total := sumParts(pkg.Parts)
+		isSilent := p.Network.measureStall(now) > unmirroredStallTimeout && total.Request == RequestDelta
+		pkg.IsDeltaOverdue = timeout == minStallTimeout && pkg.HasLateDelta && !pkg.HasDeltaSource &&
+			(isSilent || pkg.IsDeltaOverdue && total.MissingDeltaBytes == pkg.missingDeltaBytes)
+		pkg.missingDeltaBytes = total.MissingDeltaBytes
 		if pkg.HasDeltaSource {
 			timeout = maxStallTimeout
 		}
@@ -338,74 +397,6 @@ func (p *Planner) failStalledParts(now time.Time) {
 				part.State = Failed
 			}
 		}
-	}
-}
-
-func (p *Planner) needsBaseProbe(pkg *Package) bool {
-	return p.baseSuccessCount == 0 && pkg.IsBaseUnverified && pkg.IsAwaited && !pkg.MinimizesBytes
-}
-
-// selectBaseProbe returns the one package that may request its deltas although it needs a probe, or nil.
-func (p *Planner) selectBaseProbe() *Package {
-	for pkg, part := range p.iterateParts {
-		if p.needsBaseProbe(pkg) && part.isAssigned {
-			return pkg
-		}
-	}
-	return nil
-}
-
-// selectRequests fills the window with the deltas of the assigned parts, and then with the other parts from the
-// end of the queue. Until the processor's speed is known, the other parts precede all but the first deltas.
-func (p *Planner) selectRequests(now time.Time) {
-	windowSize := max(minWindowSize, p.estimateRate(now)*windowDuration.Seconds())
-	// Awaited and background parts have separate windows.
-	windows := map[bool]float64{true: windowSize, false: windowSize}
-	var unassignedBytes int64
-	for _, part := range p.iterateParts {
-		if part.IsNeeded() && !part.isAssigned {
-			unassignedBytes += part.MissingBytes
-		}
-	}
-	remainingCost := time.Duration(math.MaxInt64)
-	if unassignedBytes >= minWindowSize/8 && !p.publishedSpeed.isMeasured() && !p.plainSpeed.isMeasured() {
-		remainingCost = time.Duration(p.WorkerCount) * unmeasuredLookahead
-	}
-	requestedCosts, baseProbe := map[*Package]time.Duration{}, p.selectBaseProbe()
-	for pkg, part := range p.iterateParts {
-		part.Request = RequestNothing
-		ignoresWindow := p.hasDeltaFailure && (pkg.MinimizesBytes || !pkg.IsAwaited)
-		isInWindow := (pkg.BlocksReader || ignoresWindow || windows[pkg.IsAwaited] > 0 && remainingCost > 0) &&
-			requestedCosts[pkg] < time.Duration(p.WorkerCount)*packageLookahead
-		awaitsProbe := p.needsBaseProbe(pkg) && pkg != baseProbe && !pkg.BlocksReader
-		if part.isAssigned && part.MissingDeltaBytes > 0 && isInWindow && !awaitsProbe {
-			part.Request = RequestDelta
-			requestedCosts[pkg] += part.Cost
-			if !ignoresWindow {
-				windows[pkg.IsAwaited] -= float64(part.DeltaSize)
-			}
-		}
-		if part.isAssigned {
-			remainingCost -= part.Cost
-		}
-	}
-	var processorSeconds float64
-	for _, pkg := range slices.Backward(p.queue) {
-		hasRequest := false
-		for partIndex := range slices.Backward(pkg.Parts) {
-			switch part := &pkg.Parts[partIndex]; {
-			case part.isAssigned:
-				processorSeconds += p.predictSeconds(pkg, part, now)
-			case !part.IsNeeded():
-			case part.State == Failed:
-				part.Request = RequestPackage
-			case pkg.BlocksReader && !hasRequest, windows[pkg.IsAwaited] > 0:
-				hasRequest = true
-				part.Request = RequestPackage
-				windows[pkg.IsAwaited] -= float64(part.MissingBytes)
-			}
-		}
-		pkg.ProcessingTime = time.Duration(processorSeconds / float64(p.WorkerCount) * float64(time.Second))
 	}
 }
 
@@ -424,7 +415,7 @@ func (p *Planner) startParts(now time.Time) {
 			countRunning(pkg)
 		}
 	}
-	for pkg, part := range p.iterateParts {
+	for pkg, part := range iterateParts(p.sortForWorkers()) {
 		hasWorker := totalCount < p.WorkerCount || pkg.IsAwaited && awaitedCount < p.WorkerCount
 		if pkg.isControlPart(part) {
 			continue

@@ -89,10 +89,15 @@ func (e *RateEstimator) updatePeakRate(now time.Time, receivedBytes int64) {
 // Rate returns a positive rate in bytes per second. It is infinite without a recent measurement, so that a peer
 // starts as it would without deltas.
 func (e *RateEstimator) Rate(now time.Time) float64 {
-	if e.measurementTime.IsZero() || now.Sub(e.measurementTime) > measurementLifetime {
+	if !e.IsMeasured(now) {
 		return math.Inf(1)
 	}
 	return max(e.measuredRate, 1)
+}
+
+// IsMeasured reports whether a sufficiently long transfer has ended recently or is running.
+func (e *RateEstimator) IsMeasured(now time.Time) bool {
+	return !e.measurementTime.IsZero() && now.Sub(e.measurementTime) <= measurementLifetime
 }
 
 // measureStall returns the time for which downloads have been outstanding without a received byte.
