@@ -20,8 +20,13 @@ const (
 	// scheduleLeadTime covers the latency of a grant and of a request.
 	scheduleLeadTime = 400 * time.Millisecond
 	// The downlink counts as measured once mirrors have not raised its peak rate by minPeakGrowth in peakSettleTime.
-	peakSettleTime = 600 * time.Millisecond
-	minPeakGrowth  = 1.15
+	// Their own rate must not have grown by minMirrorGrowth either, because the neighbors' peak can hide a slow start.
+	peakSettleTime  = 600 * time.Millisecond
+	minPeakGrowth   = 1.15
+	minMirrorGrowth = 3
+	// After minFullTime on a full downlink, its rate is at most maxPeakRatio times the mean rate of that time.
+	minFullTime  = 1200 * time.Millisecond
+	maxPeakRatio = 1.1
 	// The large indexes of one refresh are due indexLeadTime earlier, because the peer has to process them.
 	// They follow each other within maxIndexGap.
 	indexLeadTime = 1500 * time.Millisecond
@@ -39,10 +44,16 @@ type waitSchedule struct {
 	indexOffset time.Duration
 	// hasRequested is set once the wait has been behind.
 	hasRequested bool
-	// The peak rate was last seen to grow, to settlingRate, at settlingAt. That is zero while no mirror helps.
-	settlingRate float64
-	settlingAt   time.Duration
-	isMeasured   bool
+	// The peak rate and the mirrors' rate were last seen to grow at settlingAt. That is zero while no mirror helps.
+	settlingRate, settlingMirrorRate float64
+	settlingAt                       time.Duration
+	isMeasured                       bool
+	// fullBytes have arrived in fullTime, while the mirrors' window was full and the peak rate had settled.
+	fullBytes int64
+	fullTime  time.Duration
+	// sampledBytes had arrived for any download at the last call of measureDownlink, at sampledAt.
+	sampledBytes int64
+	sampledAt    time.Duration
 	// coversRareFiles is set while the wait would not end sooner if its rare files arrived at once.
 	coversRareFiles bool
 	// sharedTime is the most time that the mirrors would have needed for the other downloaders of the awaited files.
@@ -60,7 +71,7 @@ func (s *Scheduler) countLateBytes() int64 {
 	totalBytes := schedule.receivedBytes + s.downlink.awaitedBytes
 	mirrorTime := schedule.sharedTime
 	if schedule.isMeasured || (s.isDownlinkFull() && !schedule.hasRequested) {
-		mirrorTime = max(mirrorTime, pacer.ComputeTransferTime(totalBytes, s.downlink.peakRate))
+		mirrorTime = max(mirrorTime, pacer.ComputeTransferTime(totalBytes, s.estimateDownlinkRate()))
 	}
 	end := max(minScheduleEnd, scheduleStart+scaleDuration(mirrorTime, scheduleStretch))
 	dueBytes := int64(float64(totalBytes) * float64(elapsed-start) / float64(end-start))
@@ -107,14 +118,32 @@ func (d *download) countOtherDownloaders() int {
 // measureDownlink detects that a wait stays behind its schedule although mirrors no longer raise its rate.
 func (s *Scheduler) measureDownlink() {
 	schedule := &s.spare.schedule
+	mirrorRate := s.servers.rate.Read(s.now)
+	hasGrown := s.downlink.peakRate > minPeakGrowth*schedule.settlingRate
 	switch {
 	case s.hasServerCapacity() || s.countLateBytes() <= 0:
 		schedule.settlingAt = 0
-	case schedule.settlingAt == 0 || s.downlink.peakRate > minPeakGrowth*schedule.settlingRate:
-		schedule.settlingAt, schedule.settlingRate = s.now, s.downlink.peakRate
+	case schedule.settlingAt == 0 || hasGrown || mirrorRate > minMirrorGrowth*schedule.settlingMirrorRate:
+		schedule.settlingAt, schedule.settlingRate, schedule.settlingMirrorRate = s.now, s.downlink.peakRate, mirrorRate
+		if hasGrown {
+			schedule.fullBytes, schedule.fullTime = 0, 0
+		}
 	case s.now-schedule.settlingAt >= peakSettleTime && s.servers.mirrorPieceAt > schedule.settlingAt:
 		schedule.isMeasured = true
+		schedule.fullBytes += s.spare.receivedBytes - schedule.sampledBytes
+		schedule.fullTime += s.now - schedule.sampledAt
 	}
+	schedule.sampledBytes, schedule.sampledAt = s.spare.receivedBytes, s.now
+}
+
+// estimateDownlinkRate returns the peak rate, as far as the mean rate of the full downlink confirms it.
+// The peak can be three times too high, because a retransmission releases many pieces at once.
+func (s *Scheduler) estimateDownlinkRate() float64 {
+	schedule := &s.spare.schedule
+	if schedule.fullTime < minFullTime {
+		return s.downlink.peakRate
+	}
+	return min(s.downlink.peakRate, maxPeakRatio*float64(schedule.fullBytes)/schedule.fullTime.Seconds())
 }
 
 // compareRareAndCommonBytes leaves the rare files of a wait to their holders while the common ones need much longer.

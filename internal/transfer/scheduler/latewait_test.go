@@ -16,6 +16,8 @@ type waitCase struct {
 	signedRate                 int64
 	isStrict, lacksTracker     bool
 	neighborRate, downlinkRate float64
+	// The neighbor's pieces cross the downlink evenly, but are held back during the first stallTime.
+	stallTime time.Duration
 }
 
 var waitBlob = index.Blob{Key: 5000, Size: 1000 * index.MinPieceSize}
@@ -30,7 +32,7 @@ func (c waitCase) playWait() (wait time.Duration, mirrorShare float64) {
 	r.StartDownload(Download{Blob: waitBlob, HasPieceHashes: true, Demand: Demand{Client: 1}})
 	r.advanceBy(startBatchDelay)
 	var neighborPieces, downlinkPieces float64
-	var deliveredCount, mirrorCount int
+	var deliveredCount, mirrorCount, heldCount int
 	for ; len(r.endErrors) == 0 && r.now-startedAt < time.Minute; r.advanceBy(step) {
 		for ; len(r.announces) > 0; r.announces = r.announces[1:] {
 			r.HandleReply(discovery.Reply{
@@ -41,9 +43,12 @@ func (c waitCase) playWait() (wait time.Duration, mirrorShare float64) {
 		neighborPieces += c.neighborRate * step.Seconds() / index.MinPieceSize
 		downlinkPieces = min(downlinkPieces, 1) + c.downlinkRate*step.Seconds()/index.MinPieceSize
 		for ; neighborPieces >= 1; neighborPieces-- {
+			heldCount++
+			downlinkPieces--
+		}
+		for ; heldCount > 0 && r.now-startedAt >= c.stallTime; heldCount-- {
 			r.receive(newCompleteOffer(waitBlob, index.MinPieceSize>>10))
 			r.deliverAccepted()
-			downlinkPieces--
 		}
 		for ; downlinkPieces >= 1 && len(r.requests) > 0; downlinkPieces-- {
 			request := r.requests[0]
@@ -91,6 +96,17 @@ func TestMeasuredSlowDownlinkStretchesTheSchedule(t *testing.T) {
 	test := waitCase{holderCount: 4, neighborRate: 0.6e6, downlinkRate: 1e6}
 	if _, share := test.playWait(); share > maxMirrorShare {
 		t.Errorf("expected a mirror share of at most %g, actual %g", maxMirrorShare, share)
+	}
+}
+
+func TestBurstOfPiecesDoesNotHideAFullDownlink(t *testing.T) {
+	// At the burst's rate, the mirror fills the downlink to the end and sends 39% of the blob.
+	const maxMirrorShare = 0.3
+	test := waitCase{holderCount: 4, neighborRate: 0.3e6, downlinkRate: 0.5e6, stallTime: 1500 * time.Millisecond}
+	floorSeconds := 1.35*float64(waitBlob.Size)/test.downlinkRate + 3
+	if wait, share := test.playWait(); share > maxMirrorShare || wait.Seconds() > floorSeconds {
+		t.Errorf("expected at most %.1f s and a mirror share of %g, actual %v and %g",
+			floorSeconds, maxMirrorShare, wait, share)
 	}
 }
 
