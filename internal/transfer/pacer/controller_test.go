@@ -55,3 +55,18 @@ func TestOnlyALastingQueueLowersTheRateSteeply(t *testing.T) {
 		}
 	}
 }
+
+func TestLowDeliveryRateReplacesThePeakRateOnlyWithAQueue(t *testing.T) {
+	const measuredRate = 30e6
+	for delay, isReplaced := range map[time.Duration]bool{0: false, 2 * targetDelay: true} {
+		p := New(Limits{MaxDelaySamples: 8})
+		p.SetMeasuredRate(measuredRate)
+		for now := time.Hour; now < time.Hour+3*time.Second; now += delaySampleInterval {
+			p.adjustRate(now, delay)
+			p.RecordDelivery(now, now-delaySampleInterval, index.MinPieceSize, true)
+		}
+		if share := p.PeakRate() / measuredRate; (isReplaced && share > 0.01) || (!isReplaced && share < 0.8) {
+			t.Errorf("delay %v: expected a replaced peak rate: %t, actual a share of %.3f", delay, isReplaced, share)
+		}
+	}
+}

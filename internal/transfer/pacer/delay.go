@@ -16,8 +16,14 @@ const (
 	delaySampleInterval = 150 * time.Millisecond
 	// delaySampleLifetime bounds how long an old sample can hide a new queue.
 	delaySampleLifetime = 2 * delaySampleInterval
-	// maxDelayRank is the number of lower samples that filterDelay ignores at most.
-	maxDelayRank = 2
+	// filterDelay ignores one sample in samplesPerRank or samplesPerFluctuatingRank, and at most maxDelayRank.
+	samplesPerRank            = 16
+	samplesPerFluctuatingRank = 3
+	maxDelayRank              = 2
+	// Below minFastRate, 16 Mbit/s, single pieces make a queue fluctuate. An uplink is
+	// taken to have such a queue for fluctuationTime after every path has shown it.
+	minFastRate     = 2_000_000
+	fluctuationTime = 2 * time.Second
 	// maxRoundTrip limits the effect of one path on the window.
 	maxRoundTrip = 300 * time.Millisecond
 )
@@ -90,7 +96,9 @@ func (p *Pacer) StartProbe(now time.Duration, path *Path, pathsAreShortLived boo
 		probe.startsBase = pathsAreShortLived && isQueueEmpty && !path.HasBase(now)
 		probe.followsBurst = now < p.burstEndsAt
 	}
-	if probe.wasIdle || (path.HasBase(now) && !probe.followsBurst) {
+	// All receivers of a fast uplink may have queues of their own, so then only a probe of an idle path counts.
+	needsIdlePath := p.isFast() && p.isCongested()
+	if !needsIdlePath && (probe.wasIdle || (path.HasBase(now) && !probe.followsBurst)) {
 		p.probedAt = now
 	}
 	return probe
@@ -136,8 +144,8 @@ type delaySample struct {
 	delay, sampledAt time.Duration
 }
 
-// filterDelay returns the lower tertile of the latest delays on several paths. The uplink's
-// queue is in all of them, and a receiver's queue in only one. The minimum would miss a fluctuating queue.
+// filterDelay returns about the least of the latest delays on several paths. The uplink's queue is in all of them,
+// and jitter or a receiver's queue only in some. The least would miss a fluctuating queue, which gets the tertile.
 func (p *Pacer) filterDelay(sample delaySample) time.Duration {
 	others := slices.DeleteFunc(p.pathDelays, func(old delaySample) bool {
 		return old.path == sample.path || sample.sampledAt-old.sampledAt > delaySampleLifetime
@@ -148,5 +156,17 @@ func (p *Pacer) filterDelay(sample delaySample) time.Duration {
 		delays = append(delays, other.delay)
 	}
 	slices.Sort(delays)
-	return delays[min(len(delays)/3, maxDelayRank)]
+	if len(delays) >= samplesPerFluctuatingRank && delays[0] > targetDelay {
+		p.fluctuatesUntil = sample.sampledAt + fluctuationTime
+	}
+	rank := len(delays) / samplesPerRank
+	if sample.sampledAt < p.fluctuatesUntil && !p.isFast() {
+		rank = len(delays) / samplesPerFluctuatingRank
+	}
+	return delays[min(rank, maxDelayRank)]
 }
+
+func (p *Pacer) isFast() bool { return max(p.capacity, p.peakRate) >= minFastRate }
+
+// isCongested reports whether the latest sample has shown a queue.
+func (p *Pacer) isCongested() bool { return p.congestedAt >= p.sampledAt }

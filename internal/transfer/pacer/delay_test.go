@@ -28,3 +28,53 @@ func TestShortLivedPathGetsABaseOnABusyUplinkOnlyWithoutAQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASlowUplinkWithARecentQueueOnAllPathsIgnoresTheLeastDelay(t *testing.T) {
+	const queueDelay = 2 * targetDelay
+	for _, test := range []struct {
+		rate               float64
+		queueAge, expected time.Duration
+	}{
+		{minFastRate / 2, fluctuationTime / 2, queueDelay},
+		{minFastRate / 2, 2 * fluctuationTime, 0},
+		{minFastRate, fluctuationTime / 2, 0},
+	} {
+		p := New(Limits{MaxDelaySamples: 8})
+		p.SetMeasuredRate(test.rate)
+		for range 8 {
+			p.filterDelay(delaySample{&Path{}, queueDelay, time.Hour})
+		}
+		var actual time.Duration
+		for _, delay := range []time.Duration{0, queueDelay, queueDelay, queueDelay} {
+			actual = p.filterDelay(delaySample{&Path{}, delay, time.Hour + test.queueAge})
+		}
+		if actual != test.expected {
+			t.Errorf("rate %g, queue %v ago: expected a delay of %v, actual %v",
+				test.rate, test.queueAge, test.expected, actual)
+		}
+	}
+}
+
+func TestOffersReplaceAProbeUnlessAFastUplinkShowsAQueue(t *testing.T) {
+	for _, rate := range []float64{minFastRate / 2, minFastRate} {
+		for _, delay := range []time.Duration{0, 2 * targetDelay} {
+			p := New(Limits{MaxDelaySamples: 8})
+			p.SetMeasuredRate(rate)
+			p.adjustRate(time.Hour, delay)
+			p.StartProbe(time.Hour, &Path{}, false)
+			if expected := rate >= minFastRate && delay > 0; p.IsProbeDue(time.Hour) != expected {
+				t.Errorf("rate %g, delay %v: expected a due probe: %t, actual %t", rate, delay, expected, !expected)
+			}
+		}
+	}
+}
+
+func TestProbeBehindAPieceOfAFastUplinkIsASample(t *testing.T) {
+	p := New(Limits{MaxDelaySamples: 8})
+	p.SetMeasuredRate(10 * minFastRate)
+	p.nextSendTime = time.Hour
+	p.RecordSend(time.Hour, 4*burstAllowance)
+	if probe := p.StartProbe(time.Hour, &Path{}, false); probe.followsBurst {
+		t.Errorf("expected a sample behind a piece of %v, actual %+v", p.nextSendTime-time.Hour, probe)
+	}
+}

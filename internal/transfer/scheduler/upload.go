@@ -52,7 +52,7 @@ func (s *Scheduler) scheduleUploads(class linkClass) {
 	}
 }
 
-// probeDelay sends an empty offer to a neighbor whose answer yields a delay sample.
+// probeDelay sends an empty offer to a neighbor whose answer yields a delay sample, and which is least loaded.
 func (s *Scheduler) probeDelay(class linkClass) {
 	u := &s.uplinks[class]
 	var target *neighbor
@@ -61,7 +61,7 @@ func (s *Scheduler) probeDelay(class linkClass) {
 	for i := range neighbors {
 		n := neighbors[(i+offset)%len(neighbors)]
 		if n.linkClass() == class && n.path.HasBase(s.now) && n.isResponsive() &&
-			(target == nil || n.queuedBytes < target.queuedBytes) {
+			(target == nil || n.estimateLoad() < target.estimateLoad()) {
 			target = n
 		}
 	}
@@ -70,6 +70,9 @@ func (s *Scheduler) probeDelay(class linkClass) {
 		s.sendProbe(target)
 	}
 }
+
+// estimateLoad ranks neighbors by the queue to expect at their downlinks. A subscriber receives from others too.
+func (n *neighbor) estimateLoad() int { return n.queuedBytes + min(len(n.subscriptions.values), 1) }
 
 func (s *Scheduler) sendProbe(n *neighbor) {
 	if len(n.offers) < maxOffersPerNeighbor {
