@@ -87,10 +87,10 @@ func TestStormFinishesMostlyFromPeers(t *testing.T) {
 }
 
 // Waiting clients also take from idle mirrors. That exceeds the limit in up to a third of the storms, which is a
-// known issue. Among the first seeds, one for each round trip, only expectedFailureSeed may do so.
+// known issue. Among the first seeds, one for each round trip, none may do so.
 func TestStormsBesideIdleMirrorsFinishMostlyFromPeers(t *testing.T) {
 	t.Parallel()
-	const seedCount, expectedFailureSeed = 6, 1
+	const seedCount = 6
 	var totalBytes, totalLimit int64
 	var failedSeeds []int
 	for seed := range seedCount {
@@ -98,14 +98,13 @@ func TestStormsBesideIdleMirrorsFinishMostlyFromPeers(t *testing.T) {
 		if actual > limit {
 			failedSeeds = append(failedSeeds, seed)
 		}
-		if actual > limit && seed < len(stormRoundTrips) && seed != expectedFailureSeed {
+		if actual > limit && seed < len(stormRoundTrips) {
 			t.Errorf("seed %d: expected at most %d server bytes, actual %d", seed, limit, actual)
 		}
 		totalBytes, totalLimit = totalBytes+actual, totalLimit+limit
 	}
-	if len(failedSeeds) > seedCount/3 || !slices.Contains(failedSeeds, expectedFailureSeed) {
-		t.Errorf("seeds above their limit of server bytes: expected at most %d with seed %d, actual %v",
-			seedCount/3, expectedFailureSeed, failedSeeds)
+	if len(failedSeeds) > seedCount/3 {
+		t.Errorf("seeds above their limit of server bytes: expected at most %d, actual %v", seedCount/3, failedSeeds)
 	}
 	if totalBytes > totalLimit {
 		t.Errorf("server bytes of all storms: expected at most %d, actual %d", totalLimit, totalBytes)
