@@ -74,6 +74,23 @@ func TestPausedWaitAsksForASupplementOnlyAfterItsGrantIsRefused(t *testing.T) {
 	}
 }
 
+func TestOnlyARareFileOfAStormUsesASupplementBesideAnUnlimitedGrant(t *testing.T) {
+	for _, test := range []struct {
+		holderCount int
+		loadTime    time.Duration
+		expected    bool
+	}{{1, time.Minute, true}, {1, time.Second, false}, {9, time.Minute, false}} {
+		r := newRecorder()
+		r.start(Download{Blob: missingBlob, Demand: Demand{Client: 1}},
+			discovery.FileReply{HolderCount: test.holderCount})
+		r.HandleReply(discovery.Reply{Spare: &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes}})
+		r.scale.loadTime = test.loadTime
+		if actual := r.canUseSupplement(r.downloads.get(missingBlob.Key)); actual != test.expected {
+			t.Errorf("%+v: actual use of a supplement %v", test, actual)
+		}
+	}
+}
+
 func TestMirrorTakesOverTheLastPiecesOfARareBlobWithinTheStrictFloor(t *testing.T) {
 	r := newRecorder()
 	r.start(Download{Blob: missingBlob, HasPieceHashes: true, Demand: Demand{Client: 1}},
