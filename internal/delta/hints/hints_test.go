@@ -2,6 +2,8 @@ package hints
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os/exec"
@@ -23,9 +25,9 @@ type compressedTarget struct {
 	chunks []byte
 }
 
-func compressTarget(t *testing.T, plain []byte) compressedTarget {
+func compressTarget(t testing.TB, plain []byte) compressedTarget {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), "xz", "--block-size=100000", "--lzma2=dict=64KiB")
+	command := exec.CommandContext(t.Context(), "xz", fmt.Sprint("--block-size=", 1+len(plain)*2/5), "--lzma2=dict=64KiB")
 	command.Stdin = bytes.NewReader(plain)
 	stream, err := command.Output()
 	if err != nil {
@@ -48,7 +50,7 @@ func compressTarget(t *testing.T, plain []byte) compressedTarget {
 }
 
 // codeTarget returns the chunks that a predicting coder yields for target.
-func codeTarget(t *testing.T, coder *entropy.Coder, target compressedTarget, reference Reference) ([]byte, error) {
+func codeTarget(t testing.TB, coder *entropy.Coder, target compressedTarget, reference Reference) ([]byte, error) {
 	var memory arena.Arena
 	defer memory.Free()
 	c := NewPredictingCoder(&memory, coder, len(target.plain))
@@ -121,4 +123,24 @@ func TestChainFinderYieldsOnlyMatchesOfItsBlock(t *testing.T) {
 			}
 		}
 	}
+}
+
+func FuzzPredictedHints(f *testing.F) {
+	oldPlain := deltatest.NewContent(1, 4000)
+	old, target := compressTarget(f, oldPlain), compressTarget(f, slices.Concat(oldPlain[500:], oldPlain[:900]))
+	encoder := entropy.NewEncoder()
+	reference := Reference{old.plain, old.tokens, []patch.Copy{{Source: 500, Length: 3500}}}
+	if _, err := codeTarget(f, encoder, target, reference); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(encoder.Finish(), uint16(0), uint16(500))
+	f.Fuzz(func(t *testing.T, encoded []byte, position, source uint16) {
+		first := patch.Copy{Position: int32(position), Source: int32(source) % int32(len(oldPlain))}
+		first.Length = int32(len(oldPlain)) - first.Source
+		reference := Reference{old.plain, old.tokens, []patch.Copy{first}}
+		_, err := codeTarget(t, entropy.NewDecoder(encoded), target, reference)
+		if err != nil && !errors.Is(err, ErrInvalid) {
+			t.Errorf("expected error %v, actual %v", ErrInvalid, err)
+		}
+	})
 }
