@@ -49,7 +49,8 @@ The last column names what a later entry replaces.
 | [late-deltas](late-deltas.md) | Publishing deltas after their generation, without a head | |
 | [direct-and-sibling-deltas](direct-and-sibling-deltas.md) | Deltas for lagging machines, and between packages | |
 | [delta-patch](delta-patch.md) | Coding a package's content as a difference | |
-| [delta-format-2](delta-format-2.md) | A faster patch, opened gzip files, the generator, and memory | |
+| [delta-format-2](delta-format-2.md) | A faster patch, opened gzip files, the generator, and memory | Its symbols and modules: [delta-codec-time](delta-codec-time.md) |
+| [delta-codec-time](delta-codec-time.md) | Where a rebuild's time goes; hints from old modules; no assembly | |
 | [delta-rebuild-speed](delta-rebuild-speed.md) | Reproducing xz output quickly | |
 | [delta-bases](delta-bases.md) | Publishing deltas, and rebuilding from installed files or a stored package | |
 | [plain-packages](plain-packages.md) | Giving apt an uncompressed package, and planning its rebuild | |
