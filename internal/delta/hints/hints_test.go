@@ -27,7 +27,8 @@ type compressedTarget struct {
 
 func compressTarget(t testing.TB, plain []byte) compressedTarget {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), "xz", fmt.Sprint("--block-size=", 1+len(plain)*2/5), "--lzma2=dict=64KiB")
+	blockFlag := fmt.Sprint("--block-size=", 1+len(plain)*2/5)
+	command := exec.CommandContext(t.Context(), "xz", blockFlag, "--lzma2=dict=64KiB")
 	command.Stdin = bytes.NewReader(plain)
 	stream, err := command.Output()
 	if err != nil {
