@@ -23,6 +23,10 @@ const (
 	overshootDelay    = 150 * time.Millisecond
 	postOvershootTime = 4 * time.Second
 	postOvershootGain = 0.2
+	// A probe yields a sample only between two pieces. If a piece takes longer than delaySampleInterval,
+	// the controller's times grow in proportion, or it would oscillate. They grow at most once for each
+	// bytesPerSlowdown of a piece, so that a rate that has yielded to other traffic still recovers quickly.
+	bytesPerSlowdown = 40 << 10
 )
 
 // adjustRate applies a filtered sample of the queueing delay.
@@ -44,21 +48,25 @@ func (p *Pacer) adjustRate(now, delay time.Duration) {
 	} else if p.queuedSince == 0 {
 		p.queuedSince = now
 	}
+	// The delivery time is the shorter one if the capacity has yielded to traffic that has ended since.
+	pieceTime := min(p.pieceSize/p.capacity, p.deliveryTime.Seconds())
+	slowdown := max(min(pieceTime/delaySampleInterval.Seconds(), p.pieceSize/bytesPerSlowdown), 1)
+	errorGain := 2 * controllerGain / (1 + slowdown)
 	switch {
-	case delayError < 0 && now-p.queuedSince > maxOwnQueueTime:
+	case delayError < 0 && (now-p.queuedSince).Seconds() > slowdown*maxOwnQueueTime.Seconds():
 		p.overshootEndsAt = 0
 		p.capacity *= max(1+competingTrafficGain*delayError*interval.Seconds(), 0.5)
-	case isLimited && now-p.congestedAt > minUncongestedTime:
+	case isLimited && (now-p.congestedAt).Seconds() > slowdown*minUncongestedTime.Seconds():
 		gain := startupGain
 		if now < p.overshootEndsAt {
 			gain = postOvershootGain
 		}
 		p.capacity *= 1 + gain*min(float64(interval)/float64(p.answerTime+time.Millisecond), 1)
 	case isLimited || delayError < 0:
-		p.capacity *= max(1+controllerGain*delayError*interval.Seconds(), 0.5)
+		p.capacity *= max(1+errorGain*delayError*interval.Seconds(), 0.5)
 	}
 	p.limitCapacity(now, delayError < 0)
-	p.pacingRate = max(p.capacity*max(1+controllerGain*delayError, 0.25), minCapacity, p.MinRate)
+	p.pacingRate = max(p.capacity*max(1+errorGain*delayError, 0.25), minCapacity, p.MinRate)
 }
 
 // limitCapacity keeps the capacity in proportion to the delivery rate.

@@ -23,11 +23,15 @@ type link struct {
 	events         map[time.Duration][]func()
 	deliveredBytes int
 	probeCount     int
+	pieceSize      int
 }
 
 func newLink(rate float64) *link {
 	limits := pacer.Limits{MaxWindow: 8 << 20, MaxDelaySamples: 8}
-	return &link{Pacer: pacer.New(limits), rate: rate, now: time.Hour, events: map[time.Duration][]func(){}}
+	return &link{
+		Pacer: pacer.New(limits), rate: rate, now: time.Hour, events: map[time.Duration][]func(){},
+		pieceSize: pieceSize,
+	}
 }
 
 // transmit calls onReply, with the arrival time at the receiver, when the reply to size bytes returns.
@@ -62,12 +66,12 @@ func (l *link) measureUtilization(duration time.Duration) float64 {
 			l.RecordProbeAttempt(l.now, l.path.HasBase(l.now))
 			l.sendProbe()
 		}
-		for sentAt := l.now; l.CanSend(l.now, pieceSize); {
-			l.RecordSend(l.now, pieceSize)
-			l.transmit(pieceSize, func(time.Duration) {
-				l.Release(pieceSize)
-				l.RecordDelivery(l.now, sentAt, pieceSize, true)
-				l.deliveredBytes += pieceSize
+		for sentAt := l.now; l.CanSend(l.now, l.pieceSize); {
+			l.RecordSend(l.now, l.pieceSize)
+			l.transmit(l.pieceSize, func(time.Duration) {
+				l.Release(l.pieceSize)
+				l.RecordDelivery(l.now, sentAt, l.pieceSize, true)
+				l.deliveredBytes += l.pieceSize
 			})
 		}
 		l.RecordLimited(l.now)
@@ -130,5 +134,33 @@ func TestRateRecoversAfterCompetingTrafficEnds(t *testing.T) {
 	l.measureUtilization(8 * time.Second)
 	if utilization := l.measureUtilization(2 * time.Second); utilization < 0.85 {
 		t.Errorf("8 s after the competing traffic: expected utilization 0.85, actual %.2f", utilization)
+	}
+}
+
+func TestLargePiecesFillASlowLinkAndYieldToAStandingQueue(t *testing.T) {
+	for _, rate := range []float64{250e3, 500e3, 2.5e6} {
+		for _, size := range []int{4 * pieceSize, 16 * pieceSize} {
+			l := newLink(rate)
+			l.pieceSize = size
+			l.measureUtilization(15 * time.Second)
+			utilization := l.measureUtilization(30 * time.Second)
+			queueLimit := 100*time.Millisecond + pacer.ComputeTransferTime(int64(2*size), rate)
+			if queue := l.freeAt - l.now; utilization < 0.9 || queue > queueLimit {
+				t.Errorf("rate %.0f, size %d: expected utilization 0.9 and a queue below %v, actual %.2f and %v",
+					rate, size, queueLimit, utilization, queue)
+			}
+			l.competingDelay = 130 * time.Millisecond
+			l.measureUtilization(20 * time.Second)
+			if utilization := l.measureUtilization(40 * time.Second); utilization > 0.25 {
+				t.Errorf("rate %.0f, size %d: expected utilization below 0.25 beside a standing queue, actual %.2f",
+					rate, size, utilization)
+			}
+			l.competingDelay = 0
+			l.measureUtilization(20 * time.Second)
+			if utilization := l.measureUtilization(time.Minute); utilization < 0.85 {
+				t.Errorf("rate %.0f, size %d: expected utilization 0.85 after the standing queue, actual %.2f",
+					rate, size, utilization)
+			}
+		}
 	}
 }
