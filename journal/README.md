@@ -22,6 +22,7 @@ The last column names what a later entry replaces.
 | [scheduler-ablation](scheduler-ablation.md) | What each scheduling rule gains by itself | |
 | [speed-floor](speed-floor.md) | Using idle mirrors while a client waits | For common files: [offload](offload.md) |
 | [offload](offload.md) | Leaving common files and prefetches to peers | |
+| [storm-tail](storm-tail.md) | Where the time of the reference storm goes; large pieces on slow uplinks; relays that multiply | |
 | [production-day](production-day.md) | Where the server bytes of a day go; cached copies of rare files; votes on the mirrors | |
 | [prefetch-pacing](prefetch-pacing.md) | When and in which order peers prefetch | |
 | [distribution-design](distribution-design.md) | Offers against pull, push and trees | |
