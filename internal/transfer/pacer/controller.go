@@ -23,6 +23,8 @@ const (
 	overshootDelay    = 150 * time.Millisecond
 	postOvershootTime = 4 * time.Second
 	postOvershootGain = 0.2
+	// It also does for postCompetitionTime after other traffic has left about minCapacity.
+	postCompetitionTime = 8 * time.Second
 	// A probe yields a sample only between two pieces. If a piece takes longer than delaySampleInterval,
 	// the controller's times grow in proportion, or it would oscillate. They grow at most once for each
 	// bytesPerSlowdown of a piece, so that a rate that has yielded to other traffic still recovers quickly.
@@ -32,6 +34,7 @@ const (
 // adjustRate applies a filtered sample of the queueing delay.
 func (p *Pacer) adjustRate(now, delay time.Duration) {
 	interval := min(now-p.sampledAt, delaySampleLifetime)
+	previousRate := p.pacingRate
 	p.sampledAt = now
 	// A piece occupies the link for some time even without a standing queue.
 	target := targetDelay + min(ComputeTransferTime(burstAllowance/2, p.capacity), 2*targetDelay)
@@ -55,6 +58,9 @@ func (p *Pacer) adjustRate(now, delay time.Duration) {
 	switch {
 	case delayError < 0 && (now-p.queuedSince).Seconds() > slowdown*maxOwnQueueTime.Seconds():
 		p.overshootEndsAt = 0
+		if p.capacity < 2*minCapacity {
+			p.overshootEndsAt = now + postCompetitionTime
+		}
 		p.capacity *= max(1+competingTrafficGain*delayError*interval.Seconds(), 0.5)
 	case isLimited && (now-p.congestedAt).Seconds() > slowdown*minUncongestedTime.Seconds():
 		gain := startupGain
@@ -67,6 +73,9 @@ func (p *Pacer) adjustRate(now, delay time.Duration) {
 	}
 	p.limitCapacity(now, delayError < 0)
 	p.pacingRate = max(p.capacity*max(1+errorGain*delayError, 0.25), minCapacity, p.MinRate)
+	if p.isPaused(now) && p.pacingRate > previousRate {
+		p.nextSendTime = now + time.Duration(float64(p.nextSendTime-now)*previousRate/p.pacingRate)
+	}
 }
 
 // limitCapacity keeps the capacity in proportion to the delivery rate.

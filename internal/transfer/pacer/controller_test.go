@@ -70,3 +70,23 @@ func TestLowDeliveryRateReplacesThePeakRateOnlyWithAQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseAfterALargePieceEndsSoonAfterTheCompetingTraffic(t *testing.T) {
+	const size, answerTime, maxPause = 4 * index.MinPieceSize, 50 * time.Millisecond, 3 * time.Second
+	p, path, sentAt := New(Limits{MaxDelaySamples: 8}), &Path{}, time.Hour
+	p.RecordAnswer(sentAt, path, p.StartProbe(sentAt-answerTime, path, false), 0)
+	p.capacity, p.pacingRate, p.congestedAt = minCapacity, minCapacity, sentAt
+	p.RecordSend(sentAt, size)
+	p.Release(size)
+	now := sentAt + 2*answerTime
+	p.RecordDelivery(now, sentAt, size, true)
+	for ; !p.CanSend(now, size); now += answerTime {
+		p.RecordLimited(now)
+		if p.IsProbeDue(now) {
+			p.RecordAnswer(now+answerTime, path, p.StartProbe(now, path, false), 0)
+		}
+	}
+	if pause := now - sentAt; pause > maxPause {
+		t.Errorf("expected a pause of at most %v, actual %v", maxPause, pause)
+	}
+}
