@@ -69,6 +69,8 @@ type download struct {
 	needsReset bool
 	// hasLostInbound is set once a piece that was accepted from a neighbor has not arrived.
 	hasLostInbound bool
+	// hasReportedStarvation is set by reportStarvation.
+	hasReportedStarvation bool
 	// rate and progressAt describe the pieces received through sessions.
 	rate       pacer.Meter
 	progressAt time.Duration
@@ -171,6 +173,7 @@ func (s *Scheduler) processStartQueue() {
 		s.subscribeAtNeighbors(d)
 		s.startRequest(d)
 		d.level = s.computeLevel(d)
+		s.reportStarvation(d)
 	}
 	s.startQueue = nil
 	s.fillServerRequests()
@@ -309,6 +312,7 @@ func (s *Scheduler) maintainDownloads() {
 		s.expireIndexMirrorDelay(d)
 		s.maintainBackground(d)
 		d.level = s.computeLevel(d)
+		s.reportStarvation(d)
 		s.maintainLocality(d)
 		s.bypassSlowPeers(d)
 		s.maintainOriginSession(d)

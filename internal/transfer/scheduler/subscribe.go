@@ -33,6 +33,20 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 	}
 }
 
+// reportStarvation reports the priority of a large d that has reached the fallback without a piece, once. Priorities
+// otherwise travel in answers, so a busy holder would never learn of one that has risen since the subscription.
+func (s *Scheduler) reportStarvation(d *download) {
+	if d.level < fallbackLevel || d.lastPieceAt != 0 || d.Size < largeBlobSize || d.hasReportedStarvation {
+		return
+	}
+	d.hasReportedStarvation = true
+	for _, n := range s.neighbors.values {
+		if d.isSubscribedAt(n) {
+			s.reportProgress(n, d)
+		}
+	}
+}
+
 // reportProgress adds the exclusions and the scarcity of d to the next message to n.
 func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 	progress := &sessionpb.Progress{
