@@ -110,3 +110,19 @@ It runs `serve enable`, `join`, a kill and a reinstallation under the real syste
 | 36 one-line mutations: 21 of the wait's schedule, spare capacity and background downloads, and 15 of delta format 2 and the plain form. | 32 failed a test. Four of the scheduler did not, and now do: no stretch for a measured downlink, no new schedule for a later refresh, no upper limit of the delay without a tracker, and a downloader that inherits its subscriber's class. |
 
 Not tried: apt itself beside the lying holders, and mutations for the tests of the delta workers' pool.
+
+## Several archives, sites and partial mirrors
+
+A model that had not written these features followed their guides with real apt 2.6 and 3, and then injected faults. It found four bugs, which are fixed, and one known issue.
+
+| Tried | Result |
+|---|---|
+| A machine that f16bded enabled, with a hold and a withdrawal: a new binary, then `join --name`. With the packages: upgrade, reinstallation, `dpkg-reconfigure`, removal, downgrade, purge and another `join`. | The hold and the withdrawal stayed until `apt disable`. The downgrade drops the named archive from apt. |
+| One archive's peer dead, frozen or without its state directory, its servers frozen, and a low `ulimit`. | [A hung origin hid the other archive's withdrawal](bugs/hung-archive-hides-withdrawal.md). A frozen peer delayed the other archive's installation by 1 s, and by 2 s with frozen servers; the guide had promised no effect. |
+| Nested URLs with one suite identity, redundant slashes, credentials, and local, remote and mixed mirror lists, each with a hold. | A hold deletes the lists of the other archive's remote mirror list, which is a known issue. It also holds a disabled archive of the same identity, which the guide omitted. |
+| Plain packages of both archives with `Dl-Limit`, one queue, either peer unusable, a withdrawal, `apt disable --name` and a deleted binary. | dpkg always got the plain or the published file, and no withdrawn one of an enabled archive. |
+| Nine unusual names, `leave` twice, and concurrent runs of `join`. | [Those runs shared a port, and two names shared a marker](bugs/concurrent-joins-share-port.md). |
+| 18 unusual site settings. Names that differ in case, an outsider that names a member as its cache, and a cache that is of f16bded, frozen, unplugged or has a new identity; with trackers of both releases. | Each invalid setting was refused with its reason. The `lan` holder uploaded nothing to an outsider. Each download of 2 MB took at most 1 s. |
+| A partial export under stock apt, with source packages; in the roster for i386 peers of both releases; withdrawals; eight kills during changes of the selection; lost state with the same, a narrower and a misspelled selection. | Each export had the selected files. With pkgswarm enabled, apt got i386 from the other servers, also without its peer. |
+
+Not tried: systemd's units, https sources, IPv6 sites, a tracker that lies about members, and a site's storm.

@@ -15,9 +15,16 @@ import (
 var settingLinePattern = regexp.MustCompile(`(?m)^(\S+) "(.*)";$`)
 
 // lockSettings keeps other processes from changing the settings file until the caller calls unlock.
-// Without the file's directory or support for locks, it does nothing.
 func (s System) lockSettings() (unlock func()) {
-	directory, err := os.Open(s.resolvePath(settingsPath, ".."))
+	return lockDirectory(s.resolvePath(settingsPath, ".."))
+}
+
+// LockArchives serializes the commands that compare an archive with the others before they call [System.Enable].
+func (s System) LockArchives() (unlock func()) { return lockDirectory(s.resolvePath("etc/apt")) }
+
+// lockDirectory does nothing without the directory at path or support for locks.
+func lockDirectory(path string) (unlock func()) {
+	directory, err := os.Open(path)
 	if err != nil {
 		return func() {}
 	}

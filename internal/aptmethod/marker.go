@@ -11,7 +11,7 @@ import (
 )
 
 func formatMarkerAddress(archiveName string) string {
-	return strings.TrimSuffix(fmt.Sprint("@pkgswarm-unusable-", os.Getppid(), "-", archiveName), "-")
+	return strings.TrimSuffix(fmt.Sprint("@pkgswarm-unusable-", os.Getppid(), "/", archiveName), "/")
 }
 
 // createUnusableMarker tells apt's other methods, one for each host, not to wait for an archive's peer again.

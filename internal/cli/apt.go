@@ -54,6 +54,7 @@ peer.`,
 		if err != nil {
 			return err
 		}
+		defer system.LockArchives()()
 		if !command.Flags().Changed("swarm") {
 			*swarmPath = options.name.locateSwarmFile()
 		}

@@ -81,6 +81,7 @@ func joinSwarm(command *cobra.Command, options aptEnableOptions, swarm *index.Sw
 	if err != nil {
 		return err
 	}
+	defer system.LockArchives()()
 	name, unitName := *options.name, options.name.formatUnitName()
 	swarmPath := filepath.Join(system.Root, name.locateSwarmFile())
 	if err := checkInstalledSwarm(options, swarmPath, swarm); err != nil {

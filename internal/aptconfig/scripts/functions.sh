@@ -21,7 +21,6 @@ for_each_archive() {
 has_hold_marker() { [ -e "$record_directory/@HOLD_MARKER@" ]; }
 is_record_a_copy() { [ "$record_directory" != "$state_directory" ]; }
 print_withdrawn_list() { cat "$record_directory/@WITHDRAWN_LIST@" 2>/dev/null; }
-print_list_urls() { cat "$copy_directory/@LIST_URLS@"; }
 
 is_on_hold() { for_each_archive has_hold_marker; }
 
@@ -55,6 +54,19 @@ create_output_directory() {
 	return 1
 }
 
+# start_list_downloads downloads one archive's lists to output_directory, in the background. Each archive has its own
+# apt-helper, because that has one queue for all ports of a host, in which a hung server blocks the others.
+start_list_downloads() {
+	list_urls=$(cat "$copy_directory/@LIST_URLS@") archive_count=$((archive_count + 1))
+	set --
+	for url in $list_urls; do
+		set -- "$@" "$url" "$output_directory/$archive_count-$#" ''
+	done
+	# shellcheck disable=SC2086 # Each line is one option.
+	PKGSWARM_USE_STOCK_METHOD=1 timeout 4 /usr/lib/apt/apt-helper $options --option=Acquire::Retries=0 \
+		--option=Acquire::http::No-Cache=true download-file "$@" </dev/null >&2 &
+}
+
 # fetch_withdrawals SETTINGS prints the hashes that the servers list, for a machine on which pkgswarm cannot start.
 # They are not signed, so they may only refuse a file. SETTINGS has a line NAME=VALUE for each setting of apt.
 fetch_withdrawals() (
@@ -62,14 +74,10 @@ fetch_withdrawals() (
 	output_directory=$(create_output_directory) || exit
 	trap 'rm -rf "$output_directory"' EXIT
 	chown _apt "$output_directory"
-	list_urls=$(for_each_archive print_list_urls) IFS=$newline
-	set -f --
-	for url in $list_urls; do
-		set -- "$@" "$url" "$output_directory/$#" ''
-	done
-	# shellcheck disable=SC2086 # Each line is one option.
-	PKGSWARM_USE_STOCK_METHOD=1 timeout 4 /usr/lib/apt/apt-helper $options --option=Acquire::Retries=0 \
-		--option=Acquire::http::No-Cache=true download-file "$@" </dev/null >&2
+	IFS=$newline archive_count=0
+	set -f
+	for_each_archive start_list_downloads
+	wait
 	set +f
 	for path in "$output_directory"/*; do
 		head -c 1000000 "$path" | grep -xE '[0-9a-f]{64}'
@@ -80,5 +88,6 @@ fetch_withdrawals() (
 find_withdrawal() {
 	entry=$(printf '%s\n' "$2" | grep -a -m 1 "^$1") || return
 	reason=${entry#"$1"}
+	[ "$reason" != ' ""' ] || reason=''
 	refusal="the publisher has withdrawn this file${reason:+:}$reason"
 }
