@@ -125,7 +125,9 @@ Commit dd8fa98d alternated with f16bded on seeds 9201 to 9203, which were not tu
 Single runs on a loaded host: `production-day` with 200 peers sent 501 MB (limit 688) on seed 8101. On a saturated one,
 `production-day-prefetch` sent **429** MB (307) and `ephemeral-installs` **821** MB (545).
 
-**The production storm remains a miss**, and the simulator, at 212 MB, does not predict it. Its roofline is 3.8 Gbit/s of uplinks, against the 2 Gbit/s
+[The test bed caused most of the following](fast-storms.md).
+
+**The production storm remained a miss**, and the simulator, at 212 MB, does not predict it. Its roofline is 3.8 Gbit/s of uplinks, against the 2 Gbit/s
 of the mirrors that the schedule follows. Real peers reached about 1.5 to 2 Gbit/s, because the 300 Mbit/s uplinks stayed under half used. Many waits then fall behind
 together, and the mirrors' BBR connections displace the sessions. Besides the attempts above, a later catch-up for downlinks that
 have proved fast changed nothing in the simulator, and gave 754 MB on seed 9202. The next step is a trace of a fast uplink's pacer in a real run on an idle host.
