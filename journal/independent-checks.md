@@ -121,6 +121,7 @@ A model that had not written these features followed their guides with real apt 
 | One archive's peer dead, frozen or without its state directory, its servers frozen, and a low `ulimit`. | [A hung origin hid the other archive's withdrawal](bugs/hung-archive-hides-withdrawal.md). A frozen peer delayed the other archive's installation by 1 s, and by 2 s with frozen servers; the guide had promised no effect. |
 | Nested URLs with one suite identity, redundant slashes, credentials, and local, remote and mixed mirror lists, each with a hold. | A hold deletes the lists of the other archive's remote mirror list, which is a known issue. It also holds a disabled archive of the same identity, which the guide omitted. |
 | Plain packages of both archives with `Dl-Limit`, one queue, either peer unusable, a withdrawal, `apt disable --name` and a deleted binary. | dpkg always got the plain or the published file, and no withdrawn one of an enabled archive. |
+| A prefetch of installed packages by both peers. | Each stored only the upgrades of its own archive. |
 | Nine unusual names, `leave` twice, and concurrent runs of `join`. | [Those runs shared a port, and two names shared a marker](bugs/concurrent-joins-share-port.md). |
 | 18 unusual site settings. Names that differ in case, an outsider that names a member as its cache, and a cache that is of f16bded, frozen, unplugged or has a new identity; with trackers of both releases. | Each invalid setting was refused with its reason. The `lan` holder uploaded nothing to an outsider. Each download of 2 MB took at most 1 s. |
 | A partial export under stock apt, with source packages; in the roster for i386 peers of both releases; withdrawals; eight kills during changes of the selection; lost state with the same, a narrower and a misspelled selection. | Each export had the selected files. With pkgswarm enabled, apt got i386 from the other servers, also without its peer. |
