@@ -29,7 +29,7 @@ join every office that uses `10.0.0.0/8`, and give their private addresses to an
 | Members count as LAN neighbors | 1.10 | 1.49 | 7.2; 9.1 with `lan` |
 | + the scheduler's rules below | 1.09 | 1.06 | 2.8; 5.7 with `lan` |
 
-The `site` run of the last row began with an earlier build of those rules. The guide has the final code on new seeds.
+The `site` run of the last row began with an earlier build of those rules. The guide has new seeds.
 
 The rules were added together, so the storm shows only their sum. Each was found by a smaller case:
 
@@ -43,6 +43,23 @@ The rules were added together, so the storm shows only their sum. Each was found
 | A `lan` peer without a site waited 12 s for 2 MB | The tracker counted on a holder behind the same router, in another subnet. | Without any neighbor, it falls back within 1 s. |
 
 A first guess for the cache's failure was its redial interval of 1 s. That was a defect too, but not the cause.
+
+## Second leases behind a saturated origin
+
+Seed 9403 with `lan` gave **1.94 copies**, with the host's CPU at 92% and the origin's link full. Peers reported 36 MB of first copies for 13.5 MB of new files.
+The tracker answers a stalled `lan` peer with a whole lease, which fetches the same pieces again. Such a follower also counted as the
+only downloader on its LAN, because the others are passive, and so used spare mirror capacity.
+
+It now takes that answer as a supplement of an eighth of the file, and counts passive downloaders.
+
+| Seed | Before | After |
+|---|---|---|
+| 9403 | 1.94 at 92% CPU; 36 MB of first copies in the whole swarm | 1.07 at 66% CPU; 27 MB |
+| 22 | 1.06 | 1.06 |
+| 23 | not run | 1.07 |
+
+Both causes come from reading the code. The host's load differed between the two runs of 9403, so they do not prove how much the change gains,
+and that seed is no longer independent of the code. The guide's `lan` figures for 9401 and 9402 precede the change.
 
 ## Not built
 

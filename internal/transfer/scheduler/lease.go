@@ -66,6 +66,10 @@ func (l *lease) takeRun(limit int, fromEnd bool) (firstIndex, endIndex int) {
 
 func (s *Scheduler) applyLease(d *download, file discovery.FileReply) {
 	switch {
+	case len(s.listLeaseCandidates(d)) > 0:
+		// This answers a stall. A second lease would fetch the same pieces as the first one, from the same slow server.
+		d.lease.supplementBytes = min(file.LeaseBytes, max(runSize, d.Size/8))
+		d.request.interval = 0
 	case file.LeaseBytes < d.Size || (file.HolderCount > 0 && !d.lease.isHolder):
 		d.lease.supplementBytes = file.LeaseBytes
 		if d.Size >= largeBlobSize && !d.isCommon() {

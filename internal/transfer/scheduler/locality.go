@@ -117,15 +117,11 @@ func (s *Scheduler) shouldFetch(d *download) bool {
 			precedingCount++
 		}
 	}
-	if s.followsLANLease(d) {
-		for _, sub := range d.subscriptions {
-			if sub.localRole == passiveRole && sub.neighbor.kind == LocalNeighbor && sub.neighbor.isResponsive() {
-				// The lease holder is one of them, so the highest rank waits for a stall too.
-				precedingCount = max(precedingCount, 1)
-				if s.hasHigherRendezvousScore(sub.neighbor, uint64(d.Key)) {
-					precedingCount++
-				}
-			}
+	for _, sub := range s.listLeaseCandidates(d) {
+		// The lease holder is one of them, so the highest rank waits for a stall too.
+		precedingCount = max(precedingCount, 1)
+		if s.hasHigherRendezvousScore(sub.neighbor, uint64(d.Key)) {
+			precedingCount++
 		}
 	}
 	return precedingCount <= s.countLocalStalls()
@@ -136,6 +132,19 @@ func (s *Scheduler) shouldFetch(d *download) bool {
 func (s *Scheduler) followsLANLease(d *download) bool {
 	return s.uploadLimit.LANOnly && !d.lease.isHolder &&
 		(d.request.downloaderCount > 0 || (s.tracker.connected && !d.request.answered))
+}
+
+// listLeaseCandidates returns the passive subscribers on the LAN, if this node follows the lease of one of them.
+func (s *Scheduler) listLeaseCandidates(d *download) (candidates []*subscription) {
+	if !s.followsLANLease(d) {
+		return nil
+	}
+	for _, sub := range d.subscriptions {
+		if sub.neighbor.kind == LocalNeighbor && sub.localRole == passiveRole && sub.neighbor.isResponsive() {
+			candidates = append(candidates, sub)
+		}
+	}
+	return candidates
 }
 
 func (s *Scheduler) hasHigherRendezvousScore(n *neighbor, subject uint64) bool {
@@ -252,5 +261,6 @@ func (s *Scheduler) sharesLink() bool {
 
 // isLocalHolderSlow reports whether d is late although it is the only download of its blob on the LAN.
 func (s *Scheduler) isLocalHolderSlow(d *download) bool {
-	return d.level >= supplementLevel && s.now-d.startedAt > baseSlack && len(d.listLocalDownloaders()) == 0
+	return d.level >= supplementLevel && s.now-d.startedAt > baseSlack && len(d.listLocalDownloaders()) == 0 &&
+		len(s.listLeaseCandidates(d)) == 0
 }

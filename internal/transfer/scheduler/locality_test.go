@@ -212,3 +212,21 @@ func TestLeaseWaitsBrieflyForTheSite(t *testing.T) {
 		}
 	}
 }
+
+func TestStalledLANOnlyMemberTakesNoSecondLease(t *testing.T) {
+	for _, hasOtherDownloader := range []bool{false, true} {
+		r := newRecorder()
+		r.SetUploadPolicy(UploadPolicy{Enabled: true, LANOnly: true})
+		if hasOtherDownloader {
+			r.addLocalDownloader(10, passiveRole)
+		}
+		r.StartDownload(Download{Blob: missingBlob})
+		r.advanceBy(activeMaintenanceInterval)
+		r.HandleReply(discovery.Reply{
+			Files: []discovery.FileReply{{Key: missingBlob.Key, DownloaderCount: 1, LeaseBytes: missingBlob.Size}},
+		})
+		if isHolder := r.downloads.get(missingBlob.Key).lease.isHolder; isHolder == hasOtherDownloader {
+			t.Errorf("another downloader on the LAN: %t; actual lease: %t", hasOtherDownloader, isHolder)
+		}
+	}
+}
