@@ -51,7 +51,7 @@ on the same seed, and fitted the differences (120 to 192 runs; standard error 0.
 | A supplement takes no first copy that it cannot forward | -0.2 s | -0.8% | |
 | A download that only waits for its turn gets supplements after 1.5 deadlines, not 1 | -0.3 s | -1.5% | Server bytes -3% of their limit |
 | Supplements from 1.1 deadlines, not 0.9 | -0.1 to -0.3 s | -0.7% | With blocked sources it raised a p50 by 3%, so those keep 0.9. |
-| The supplement of a large rare file also uses the origin's session | -0.1 s | +1.2% | With the rows above, seed 137 from 23.6 to 19.5 s, and seed 130 from 39.9 to 34 s |
+| The supplement of a large rare file also uses the origin's session | -0.1 s | +1.2% | With the rows above, seed 137 from 23.6 to 21.1 s, and seed 130 from 39.9 to 34 s |
 | Rare files of a storm get supplements beside an unlimited grant | -0.5 s on 8 hard seeds (error 0.3) | | A real run had left 21 of 22 MB of the budget unspent. |
 
 | Together | Before | After |
@@ -99,5 +99,7 @@ preference for fast uplinks then outweighed popularity, and the p50 of seed 9321
 - **The origin's link.** In seed 9321 the last piece of the large file leaves it at second 24, and the limit ends at second 23.5 for its first requester.
 - **One or two slow holders of a large old file.** Either the wait or the server bytes miss their limit.
 - **Large packages.** Uplinks are about 79% full with 256 KiB pieces. Pacing inside a piece would give the controller its samples back.
+- **`slow-storm`** ends 10 to 15 s late on 6 seeds of 100 peers, as before. Uplinks of 0.5 Mbit/s are 87% full, and upgrades that wait for their turn
+  get under 32 KiB/s, so they fall back to the servers for 10 to 50 MB. Neither a wider window nor the slower controller closed that gap.
 - **Partitions.** Neighbors that are cut off still count as holders and as downloaders for 30 s, so a file with one slow holder left passes for a common one in a storm.
   On 10 seeds of 100 peers the connected side's p99 fell from 34.5 to 30.6 s. Two looser conditions for supplements changed nothing.
