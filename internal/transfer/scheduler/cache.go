@@ -37,7 +37,7 @@ type cacheRequest struct {
 // lacksSources reports whether the blob of d is worth caching, and has fewer than sourceCount sources on other nodes.
 func (s *Scheduler) lacksSources(d *download, sourceCount int) bool {
 	return s.tracker.swarmSize >= minCachingSwarmSize && minCachedSize <= d.Size && d.Size <= maxCachedSize &&
-		!d.isIndex && !d.isRetired && d.request.holderCount+d.request.downloaderCount < sourceCount
+		!d.isIndex && !d.isRetired && d.request.holderCount+d.countOtherDownloaders() < sourceCount
 }
 
 // isCaching reports whether d is a relay without subscribers, which takes every piece from peers.
@@ -54,6 +54,11 @@ func (s *Scheduler) maintainCaching(d *download) bool {
 		d.relay.isSubscribedAsCache, d.relay.sources = true, max(d.relay.sources, holderSources)
 		s.leaveContentServer(d)
 		s.subscribeAtNeighbors(d)
+		if d.peakSubscriberCount > 0 {
+			// The subscribers that have finished may have made the blob common.
+			d.request.answered = false
+			s.requestSources(d, minSourceCount)
+		}
 	}
 	return true
 }

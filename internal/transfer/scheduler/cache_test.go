@@ -113,3 +113,19 @@ func TestCacheTakesARareBlobFromPeersAloneAndNothingOfACommonOne(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayAsksTheTrackerAgainBeforeItCaches(t *testing.T) {
+	r := newSwarmRecorder(minCachingSwarmSize)
+	r.startRelay(1, 0)
+	r.advanceBy(startBatchDelay)
+	r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: missingBlob.Key, DownloaderCount: 1}}})
+	r.advanceBy(time.Second)
+	r.announces = nil
+	r.receive(&sessionpb.Message{UnsubscribedKeys: []uint64{uint64(missingBlob.Key)}})
+	r.advanceBy(time.Second)
+	r.receive(newCompleteOffer(missingBlob, 1024))
+	if len(r.announces) == 0 || r.downlink.inboundBytes >= index.MinPieceSize {
+		t.Errorf("expected an announce and no accepted piece before its reply, actual %d announces and %d bytes",
+			len(r.announces), r.downlink.inboundBytes)
+	}
+}
