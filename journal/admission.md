@@ -87,3 +87,16 @@ so the mirrors get at most the load of stock apt. These three rules are checked 
 In the miss, 33 MB were `late_wait`, against 1.3 MB without the fault. The guess was that peers forget the tracker's refusal of spare capacity.
 Keeping it for a minute did not help: `late_wait` was then 44 MB with and without the outage. That change was dropped. The pass in the
 fourth row comes from a worse fault-free run, whose cause was not found.
+
+## The gateway's longest wait, again
+
+The profile of a burst is flat: lookups 15%, responses 14%, growing stacks 8%. The first bursts are the slowest. They touch new memory, and `GOGC=off`, which
+makes every burst do so, raised the median from 0.12 to 0.18 s. Three alternating runs on a shared host, with priority:
+
+| Attempt | Package: p50, s | Maximum, s |
+|---|---|---|
+| Before | 0.11 to 0.13 | 0.25 to 0.33 |
+| **Each lookup grows its stack once, at its start** | 0.10 to 0.11 | 0.20 to 0.25 |
+| Also readers take turns, one request each, behind a semaphore (two runs) | 0.11, 0.13 | 0.26, 0.43; dropped |
+
+On an idle host the maximum was 0.18, 0.21 and 0.25 s, so **the limit of 0.2 s is still missed** in two runs of three.

@@ -84,3 +84,37 @@ patches were compressed with eight workers each, and under 10 MB in the storm. N
 patch gets one worker for each 4 MiB of new content (at least two), import buffers are
 pooled, and memory is returned after each publish. Together these lowered the peak
 resident size from 179 to 184 MB to 111 to 120 MB.
+
+## Timer slack
+
+With [goroutines for each session](session-goroutines.md), `perf` on `storm --peers 60` showed:
+
+| Part of the peers' CPU time, 0.9 s for 9 MB | Share |
+|---|---|
+| The runtime's scheduler: polling, and parking and waking threads | 17% |
+| Session readers, with TLS, decoding and hashing | 16% |
+| The runtime's monitor thread | 13% |
+| Session writers, with the test bed's forwarding | 12% |
+| The event loop; the poller | 10%; 5% |
+| Writing and hashing files; the gateway | 6%; 3% |
+| Rewriting `Packages`; staging the catalog; regenerating the retired list | 3%; 2%; 2% |
+| Garbage collection; handshakes | 2%; 1% |
+
+`perf` inflates context switches. Hashing, encryption and copying would take about 0.1 s ([session-polling.md](session-polling.md)).
+Simultaneous runs of `storm --peers 40 --round-trip 40ms,150ms`, one each, on a busy host:
+
+| Change | Peers' CPU seconds, without and with | Decision |
+|---|---|---|
+| `GOMAXPROCS=1` | 26.3, 25.2 | Not kept |
+| A timer slack of 1 ms | 26.3, 22.8; with `GOMAXPROCS=1`, 22.2 | |
+| The same, set by the peer, and a raw read of the boot clock before each upload | 36.6, 31.6 | Kept |
+| Also the rebuild planner's timer at 250 instead of 25 ms | 31.6, 28.7 | Passed to the planner, for times without a rebuild |
+
+The slack had been rejected because a process cannot set it for the monitor thread. `syscall.AllThreadsSyscall` can, but only without cgo, which the package
+does not use. It also lengthens the runtime's other short sleeps, so fast transfers were checked: `fast-link` took 3.0 to 3.5 s without it and 3.1 to 3.4 s with it,
+`small-files` 4.1 to 5.1 and 3.6 to 4.6 s.
+
+**A storm still costs about ten times the bulk cost per byte.** What stands in the way is about 1,000 wake-ups with cold caches. Halving their rate saved 12% and cost 0.5 s of the median wait.
+
+An idle peer still rewrites `Packages` at a new head: about 25 ms for 5,000 packages, so 0.3 s for 60,000 (extrapolated). A third is three SHA-256 passes, over the base, the result and its pieces.
+A peer switches only with the verified indexes that it uses (P2), and verifies what it reads (P1), so neither the rewrite nor a pass was removed.
