@@ -129,6 +129,7 @@ The last column names what a later entry replaces.
 | [tracker-replication](tracker-replication.md) | How trackers share their source tables | |
 | [tracker-throughput](tracker-throughput.md) | Answering 5,000 announces per second | |
 | [tracker-all-cores](tracker-all-cores.md) | Locks for each file, admission, memory and replication, on recorded traffic | |
+| [tracker-cpu](tracker-cpu.md) | Where a tracker's time goes; idle connections without goroutines; a restart of all trackers | |
 | [fewer-announces](fewer-announces.md) | What a peer tells its tracker, and when | |
 
 ## Tests and benchmarks

@@ -72,3 +72,37 @@ Any change of the source table redraws its random choices. With ten other seeds 
 the `shared-router` row of `TestSchedulerIsNoSlowerAndUsesServersNoMore` failed 8 times and `TestStormsBesideIdleMirrorsFinishMostlyFromPeers` 5 times.
 The first limit was below its mean, and is now 15% above it, as the other rows are. The second test has six seeds instead of three, with the same limit for their sum and
 the same share that may exceed their own.
+
+## Standing grants
+
+Most of the remaining wait reports renewed an unlimited grant and had no vote. The tracker now revokes such a grant, so the peer renews it by itself.
+
+| Variant | Announces, reference storm | Server MB in 48 storms of 40 peers |
+|---|---|---|
+| Before | 4.6 at 400 peers; 5.2 at 250 | 17.2 |
+| A revocation makes the peer ask again | 3.9 at 400 | 19.3 |
+| A revocation is the refusal itself | 3.4 at 400 | 19.3 |
+| + a report if more contacts are due; or if the grant has expired | 3.9; 4.4 at 250 | 19.0; 18.9 |
+| + a report if any completion is pending; or one of a file with few sources | 4.9; 4.2 | 17.0; 17.2 |
+| **+ a report if the end of a lease is pending** | 3.9 | 17.6; on 96 other seeds 19.0 against 19.8 |
+
+The first guess for the extra bytes was the missing round trip. The cause was that renewals had carried completions, so the tracker knew a first holder a second sooner.
+Waits and bytes of the chosen variant, as geometric means:
+
+| Scenario (peers, seeds) | p50, s | p99, s | Server MB |
+|---|---|---|---|
+| `storm` (150, 8) | 14.6 → 14.6 | 23.2 → 23.4 | 97 → 95 |
+| `production-storm` (60, 6) | 16.0 → 16.2 | 45.0 → 45.0 | 368 → 347 |
+| `random` (100, 12) | 4.1 → 4.2 | 16.9 → 16.8 | 100 → 101 |
+| `ordinary-day` (100, 3) | 6.2 → 6.4 | 16.4 → 17.0 | 175 → 177 |
+
+Announces per machine with seed 9440. 10fd2f22 precedes every change on this page, and its simulator counts announces, which that of f16bded does not.
+
+| Storm | 10fd2f22 | 655f34d8 | Share |
+|---|---|---|---|
+| Reference, 2,000 peers | 17.0 | 3.4 | 19.8% |
+| Reference, 250 peers | 17.0 | 4.0 | **24%** |
+| Prefetch, 250 peers | 14.6 | 4.1 | **28%** |
+| 60,000 packages, 500 peers | 29.6 | 8.4 | **29%** |
+
+The fifth is met only by the largest swarm. In the others, the ends and renewals of leases follow the number of new files, which few peers share.

@@ -1,5 +1,7 @@
 # A tracker on all cores, and under overload
 
+[tracker-cpu](tracker-cpu.md) continues this.
+
 ## Problem
 
 One goroutine applied every announce under one mutex, overload was a FIFO queue, and the capacity guide rested on a workload of two
