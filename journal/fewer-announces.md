@@ -65,6 +65,7 @@ Undoing one of the three groups of changes in the first row moved p99 by under 1
 **One seed is clearly worse.** With 2,000 peers, seeds 1, 2, 4 and 5 had 377, 215, 210 and 237 server MB, against 186, 212, 237 and 262 with the three groups undone. p99 was within 2%.
 In seed 1, only undoing the deferred index announces removes the excess. All of it is spare mirror capacity for late waits (308 MB against 122), which also lowers p50 from 14.4 to 12.8 s.
 The likely cause, not confirmed: the tracker's limit of waiting clients is a quarter of their number at the first vote for congestion, so a later vote lets grants resume before the storm ends.
+That guess was wrong: [the day's entry](production-day.md#votes) has the cause and the fix.
 
 ## Two tests depended on one draw
 
