@@ -3,7 +3,7 @@
 
 Trigger: one peer downloads a package and stops. Another requests it.
 Expected: 4 peers have cached it, and the second download takes nothing from a server. The control keeps
-the first peer running.
+the first peer running. A cached copy stays evictable after a crash.
 """
 from lib import IS_CONTROL
 
@@ -46,7 +46,15 @@ def check_promise():
             first.kill_process()
         next(peer for peer in others if peer not in caches).fetch_file(PATH)
         server_bytes = count_server_bytes(others)
-        return server_bytes == 0, f"server bytes after the first download: expected 0, actual {server_bytes}"
+        if server_bytes:
+            return False, f"server bytes after the first download: expected 0, actual {server_bytes}"
+        cache, content = caches[0], (cluster.archive_directory / PATH).read_bytes()
+        cache.restart_process()
+        cache.wait_for_generation(generation)
+        assert cache.format_blob_path(content).exists(), "the crash deleted the cached copy"
+        cache.run_command("clean")
+        is_stored = cache.format_blob_path(content).exists()
+        return not is_stored, f"cached copy stored after a crash and `clean`: expected False, actual {is_stored}"
 
 
 run_check(check_promise)

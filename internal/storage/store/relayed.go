@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,12 +34,19 @@ func (s *Store) isRelayed(contentHash index.Hash) bool {
 	return s.relayed[contentHash]
 }
 
-// SumRelayedBytes returns the total size of the complete relayed blobs.
+// SumRelayedBytes returns the total size of the relayed blobs that are complete or acquired.
 func (s *Store) SumRelayedBytes() (byteCount int64) {
+	var idleHashes []index.Hash
 	s.mutex.Lock()
-	hashes := slices.Collect(maps.Keys(s.relayed))
+	for contentHash := range s.relayed {
+		if acquired := s.entries[contentHash]; acquired != nil {
+			byteCount += acquired.blob.Size
+		} else {
+			idleHashes = append(idleHashes, contentHash)
+		}
+	}
 	s.mutex.Unlock()
-	for _, contentHash := range hashes {
+	for _, contentHash := range idleHashes {
 		if blob, isComplete := s.lookupStored(contentHash); isComplete {
 			byteCount += blob.Size
 		}

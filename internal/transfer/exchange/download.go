@@ -191,10 +191,14 @@ func (e *Exchange) startRelay(key index.BlobKey, isCached bool) {
 func (e *Exchange) acquireRelay(key index.BlobKey, isCached bool) {
 	defer e.postEvent(func() { delete(e.startingRelays, key) })
 	location, isFound := e.config.ResolveKey(key)
-	if !isFound || (isCached && !e.hasCacheRoom(location.Size)) {
+	if !isFound {
 		return
 	}
-	file, err := e.config.Store.AcquireForRelay(location.Blob)
+	acquire := e.config.Store.AcquireForRelay
+	if isCached {
+		acquire = e.acquireForCache
+	}
+	file, err := acquire(location.Blob)
 	if err != nil {
 		return
 	}
@@ -210,9 +214,14 @@ func (e *Exchange) acquireRelay(key index.BlobKey, isCached bool) {
 	}
 }
 
-// hasCacheRoom reports whether size bytes fit within maxCachedBytes, and into the store without an eviction.
-func (e *Exchange) hasCacheRoom(size int64) bool {
-	return e.config.Store.SumRelayedBytes()+size <= maxCachedBytes && e.config.Store.HasRoom(size)
+// acquireForCache returns [store.ErrNoSpace] if blob would exceed maxCachedBytes or need an eviction.
+func (e *Exchange) acquireForCache(blob index.Blob) (*store.File, error) {
+	e.cacheMutex.Lock()
+	defer e.cacheMutex.Unlock()
+	if e.config.Store.SumRelayedBytes()+blob.Size > maxCachedBytes || !e.config.Store.HasRoom(blob.Size) {
+		return nil, store.ErrNoSpace
+	}
+	return e.config.Store.AcquireForRelay(blob)
 }
 
 // addDownload returns the download of location, which it creates if necessary. It takes ownership of file.

@@ -65,9 +65,16 @@ func (e effects) StartRelay(key index.BlobKey, isCached bool) { e.startRelay(key
 
 func (e effects) EndDownload(key index.BlobKey, err error) {
 	d := e.downloads[key]
+	isRelay := len(d.waiters) == 0
 	e.workers.Go(func() {
 		if err == nil {
-			err = d.useFile(func() error { return d.file.Commit() })
+			err = d.useFile(func() error {
+				if isRelay {
+					// Otherwise a crash would protect the blob from eviction, as if a client had requested it.
+					e.config.Store.PersistRelayed(d.file)
+				}
+				return d.file.Commit()
+			})
 		}
 		e.postEvent(func() {
 			if e.downloads[key] != d && err == nil {

@@ -119,6 +119,8 @@ type Exchange struct {
 	sessionBytesByServer             mirror.ByteCounts
 	// unreadableKeys holds the keys whose offers resume after readRetryDelay.
 	unreadableKeys sync.Map
+	// cacheMutex makes the test of a cached copy's size and its reservation atomic.
+	cacheMutex sync.Mutex
 
 	// Guarded by mutex. Only the event loop modifies downloads.
 	mutex          sync.Mutex

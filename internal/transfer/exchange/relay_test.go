@@ -1,9 +1,13 @@
 package exchange
 
 import (
+	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/storage/store/storetest"
 	"pkgswarm/internal/testing/testcheck"
 	"pkgswarm/internal/transfer/scheduler"
@@ -18,4 +22,27 @@ func TestFetchThatJoinsAnEndingRelayStartsAgain(t *testing.T) {
 	testcheck.WaitUntil(t, "the download starts", func() bool { return node.Stats().DownloadCount == 1 })
 	node.postEvent(func() { node.finishDownload(node.downloads[blob.Key], scheduler.ErrRelayIdle) })
 	node.AddSession(node.dialNode(t, holder))
+}
+
+func TestIncompleteCachedCopiesCountTowardTheirLimit(t *testing.T) {
+	const expectedCount = 4
+	node := startNode(t, false, "")
+	var acquiredCount atomic.Int32
+	var requests sync.WaitGroup
+	for key := range index.BlobKey(maxStartingRelays) {
+		blob := storetest.GenerateBlob(1, 1000).Blob
+		blob.Key, blob.SHA256[0], blob.Size = 1+key<<20, byte(key), maxCachedBytes/expectedCount
+		requests.Go(func() {
+			if file, err := node.acquireForCache(blob); err == nil {
+				acquiredCount.Add(1)
+				t.Cleanup(file.Release)
+			} else if !errors.Is(err, store.ErrNoSpace) {
+				t.Error(err)
+			}
+		})
+	}
+	requests.Wait()
+	if actual := acquiredCount.Load(); actual != expectedCount {
+		t.Errorf("acquired copies: expected %d, actual %d", expectedCount, actual)
+	}
 }
