@@ -69,5 +69,6 @@ With 5,000 peers and 65 mirrors, [the mirrors sent 106 MB without a single piece
 A request for spare capacity now ends at its first miss while an awaited file has 32 other downloaders. Together they still find a synchronized mirror, and pass its
 pieces on. A lease holder, and a request whose mirror fails, still probe all. The cost is that one such client may miss a mirror that has the file, for 5 to 10 s.
 In 8 simulated storms of 250 peers and 12 mirrors (seeds 101 to 104, in sync after 8 and 30 s), p99 changed by -0.6 to +0.6 s. No run had mirrors that synchronize at different times.
+In a repeat of the real storm of 1,000 peers, which also had other changes, the 12 stale mirrors sent 4.0 MB instead of 8.3. The storm of 5,000 was not repeated.
 
 Sharing the mirrors' generations through the tracker would need no probes at all, but a new message and trust in the peers' reports. It was not built.

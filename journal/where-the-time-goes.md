@@ -14,14 +14,16 @@ Each column is one storm of one run. [The manual](../docs/internals/multi-host.m
 
 | Run | Product | Peers | Peers' machines | Origin and each replica; mirrors |
 |---|---|---|---|---|
-| A | 40cdcce4, with cgo | 1,000 | 100 with 4 cores | 50 Mbit/s; 12 |
+| A | b414be71, with cgo | 1,000 | 100 with 4 cores | 50 Mbit/s; 12 |
 | B | b9360afb | 5,000 | 250 with 8 cores | 183 Mbit/s; 65 |
 | C, the control for B | b9360afb | 1,000 | 50 with 8 cores | 50 Mbit/s; 12 |
+| D, a repeat of A | 50e41db9 | 1,000 | 100 with 4 cores | 50 Mbit/s; 12 |
 
 The *reference* storm has a third of the machines lagging. In the *all-new* storm nobody lags, so no peer has any file. The *prefetch* storm has no clients.
 
 **The limit** is one copy of the publish over the origin's link, which a majority of three needs, plus the time in which the peers' uplinks
-send the demand with headers (the wire time, plus the 5 s of starts where there are clients). The links limit it: processors and disks would allow ten times more.
+send the demand with headers (the wire time, plus the 5 s of starts where there are clients). A publish is its new packages and about 5 MB of indexes.
+The links set this limit: a peer computes and waits for its disk for under a tenth of the time.
 
 ## The table
 
@@ -87,6 +89,41 @@ Reference storm, 1,000 peers: 12.4 s until 99% are done.
 The copy was not changed. Sending to one replica first would halve it, but it loses if that replica's link is the slower one, reads a large publish
 twice, and moves the second copy into the ramp. Sending each replica half, which they then exchange, avoids all three and needs a new protocol. Neither was built.
 
+## After the changes to the scheduler and the pacer
+
+Run D repeats A's plan on other machines. It differs by all commits between them, and by the build without cgo. Parentheses have A's figure.
+The *second lagging* storm follows the two storms with faults.
+
+| | Reference | All-new | Second lagging | Prefetch |
+|---|---|---|---|---|
+| **Limit**, s: copy + uplinks | 5.0 + 20.4 | 5.0 + 9.1 | 6.2 + 26.2 | 5.2 + 13.6 |
+| **From the publish's start until 99% are done**, s | 36.6 (37.8) | 26.6 (24.9) | 45.8 (50.1) | 33.6 (33.1) |
+| That over the limit; the same for the last | 1.4; 1.6 | 1.9; 2.0 | 1.4; 1.5 | 1.8; 1.8 |
+| p99 wait, s | 22.2 (22.3) | 12.7 (11.7) | 27.8 (34.8) | 20.5 (22.2) |
+| Server MB | 139 (146) | 50 (56) | 173 (131) | 39 (42) |
+| Publish with its replication, s | 10.5 (12.2) | 11.8 (10.4) | 13.8 (11.8) | 13.0 (10.9) |
+| A peer's CPU seconds | 1.36 (1.78) | 0.85 (1.05) | 1.54 (1.98) | 1.34 (1.76) |
+| *Seconds after the acknowledgement: 50%; 90%; last* | | | | |
+| Head known | -1.0; -1.0; -0.7 | -0.6; -0.5; -0.4 | -0.7; -0.6; -0.3 | -0.4; -0.3; 0.0 |
+| Indexes refreshed | 2.6; 4.7; 5.8 | 2.5; 4.6; 5.7 | 2.6; 4.6; 5.3 | 1.1; 1.6; 3.2 |
+| First piece | 3.5; 5.5; 7.2 | 2.7; 4.9; 6.2 | 3.2; 5.3; 7.7 | 1.6; 2.2; 4.5 |
+| Last piece | 18.5; 23.6; 31.3 | 13.2; 14.1; 16.3 | 21.3; 29.5; 34.7 | 18.0; 18.4; 19.4 |
+| Durable and delivered | 18.5; 23.7; 31.4 | 13.3; 14.2; 16.3 | 21.5; 29.5; 34.8 | 18.5; 19.2; 21.7 |
+| *Single requests, s: p50; p99* | | | | |
+| Index refresh | 0.16; 1.8 | 0.16; 1.2 | 0.12; 1.3 | 1.1; 2.4 |
+| First piece after it | 0.52; 2.2 | 0.26; 0.7 | 0.52; 2.1 | 0.52; 1.3 |
+| A pipelined package after the previous one | 0.00; 15.3 | 0.00; 10.9 | 0.00; 15.1 | |
+| *Until 90% are done* | | | | |
+| Waiting for the indexes; the first piece | 1.8%; 4.0% | 2.7%; 2.9% | 1.3%; 3.1% | 6.5%; 2.9% |
+| Waiting for others' uplinks; in gaps of 1 s | 88.7%; 3.4% | 93.7%; 0.1% | 90.1%; 3.4% | 87.7%; 0.1% |
+| Own downlink full; commit and delivery | 1.8%; 0.3% | 0.1%; 0.6% | 1.9%; 0.3% | 0.0%; 2.8% |
+| Meanwhile sending; receiving | 94.9%; 15.6% | 83.5%; 11.1% | 95.3%; 16.9% | 76.8%; 9.5% |
+| Meanwhile computing; waiting for a core; on disk | 5.2%; 19%; 1.8% | 4.8%; 20%; 1.7% | 4.9%; 20%; 1.5% | 6.2%; 38%; 1.9% |
+| Why the last 1% were last | 60% on one slow machine; all lag | Late starts, and a file of 8.7 MB with 8 requesters | All lag, with 28 MB against 13 | 80% on one slow machine |
+
+The file of 16 MB is no longer the tail, and that storm costs 42 MB more at the servers. The prefetch fills the uplinks at second 7 instead of 11.
+The ramp of the storms with clients and the publish did not change, so their p99 still misses wire time + 4 s, by 2.6 to 4.6 s.
+
 ## Real processes and the simulator
 
 The reference storm, with `simulate --peers N --seed 9401 --replicas 2` of the same commit. It has the same files, but draws other start times and round trips.
@@ -96,12 +133,14 @@ The reference storm, with `simulate --peers N --seed 9401 --replicas 2` of the s
 | 1,000 simulated | 13.5 | 21.2 | 110 | 99.0% |
 | 1,000 real, 10 on 4 cores (A) | 15.7 | 22.3 | 146 | 98.6% |
 | 1,000 real, 20 on 8 cores (C) | 16.4 | 24.5 | 127 | 98.8% |
+| 1,000 simulated, at D's commit | 13.5 | 21.3 | 90 | 99.2% |
+| 1,000 real, 10 on 4 cores (D) | 16.2 | 22.2 | 139 | 98.7% |
 | 5,000 simulated | 14.4 | 22.2 | 421 | 99.2% |
 | 5,000 real, 20 on 8 cores (B) | 19.5 | 32.6 | 607 | 98.9% |
 | C, on the quarter of the machines with the lowest CPU use | 15.8 | 22.5 | | |
 | B, the same | 18.4 | 25.7 | | |
 
-**Offload follows the simulator within 0.4 points. The p99 does at 1,000 peers (+5%), and does not at 5,000 (+47%).**
+**Offload follows the simulator within 0.5 points. The p99 does at 1,000 peers (+4 to 5%), and does not at 5,000 (+47%).**
 
 - Most of that is slow machines. In B, fast uplinks were 93% full on machines below 50% CPU, 51% full at 70 to 80%, and 18% full above that;
   in C, 100%, 83% and 55%. The rate controller probably takes the delay of a busy machine for a queue. That is its purpose on a desktop.
@@ -112,18 +151,18 @@ The reference storm, with `simulate --peers N --seed 9401 --replicas 2` of the s
 
 ## Faults
 
-Run A. A third of the machines skip these storms, so the bound is that of the upgraders' uplinks.
+Run A, and D in parentheses. A third of the machines skip these storms, so the bound is that of the upgraders' uplinks.
 
 | Fault, in seconds after the acknowledgement | Bound, s | p50; p99, s | Server MB |
 |---|---|---|---|
-| The origin is suspended at 0, loses power at 2 and restarts at 6. A tracker and 100 peers lose power from 9 to 21. | 20.2 | 32.8; 35.1. The restarted peers: 38.0; at most 42.4 | 116 |
-| A site with 330 peers, a tracker and four mirrors is cut off from 2 to 34. | 12.3 | Connected: 23; 28.0. Cut off: 40.3; 43.5 | 169 |
+| The origin is suspended at 0, loses power at 2 and restarts at 6. A tracker and 100 peers lose power from 9 to 21. | 20.2 | 32.8; 35.1 (30.2; 34.9). The restarted peers: 38.0; at most 42.4 (35.9; 40.2) | 116 (98) |
+| A site with 330 peers, a tracker and four mirrors is cut off from 2 to 34. | 12.3 | Connected: 23; 28.0 (18; 23.9). Cut off: 40.3; 43.5 (39.0; 42.3) | 169 (198) |
 
-The cut-off peers refused `InRelease` until the partition ended, because nothing confirmed their generation. One also refused a package, and its client repeated the request.
+The cut-off peers refused `InRelease` until the partition ended, because nothing confirmed their generation. In A one also refused a package, and its client repeated the request.
 
 ## Promises
 
-The checker read 186,203, 692,400 and 124,923 events of A, B and C. It found no violation of P1 to P4, and **reported four unfinished prefetches (P5)**. Both causes were the benchmark's:
+Runs C and D had no violation, in 124,923 and 187,274 events. In the 186,203 and 692,400 of A and B, the checker found none of P1 to P4, and **reported four unfinished prefetches (P5)**. Both causes were the benchmark's:
 
 - In A, the benchmark listed a peer's files after the last piece, found one incomplete, and repeated a listing only after more bytes.
   The peer had every byte by second 20, and its final listing has every file. The listing is now repeated each second.
