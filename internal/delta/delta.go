@@ -81,6 +81,9 @@ func (p *Part) Output(form Form) Range {
 	return p.Target
 }
 
+// HasModuleGroups reports whether the part has kernel modules that several threads can rebuild.
+func (p *Part) HasModuleGroups() bool { return p.version > 1 && p.PlainSize > p.block.Size }
+
 // ListInputs returns the ranges of the delta, besides its header and Supplement, that the part reads to yield form.
 func (p *Part) ListInputs(form Form) []Range {
 	if hasModuleHints := p.version == 1 && p.PlainSize > p.block.Size; form == FormPlain && !hasModuleHints {

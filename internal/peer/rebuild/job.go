@@ -31,6 +31,9 @@ const (
 	// processingTimeDivisor scales the priority that a delta gains from the rebuilds that follow it. At full weight,
 	// long upgrades delay the short ones by more than they gain.
 	processingTimeDivisor = 4
+	// A client's part with kernel modules gets two workers, which divide its duration by moduleSpeedup. It yields
+	// nothing until its end, so two such parts at once would both be overtaken by the network.
+	moduleSpeedup = 1.7
 	// deltaProgressWeight is the share of a rebuild's progress that the download of its deltas makes.
 	deltaProgressWeight = 0.4
 )
@@ -267,6 +270,10 @@ func (j *job) describeParts() (parts []planner.Part) {
 		if sharedSize > 0 {
 			cost += patch.EstimateCost(delta.FormPlain)
 		}
+		var extraWorkerCount int
+		if part.HasModuleGroups() && j.plan.IsAwaited && j.rebuilder.planner.WorkerCount > 1 {
+			extraWorkerCount, cost = 1, time.Duration(float64(cost)/moduleSpeedup)
+		}
 		neededBytes, missingBytes := j.lastDelta.countBytes(listInputs(part)...)
 		parts = append(parts, planner.Part{
 			Size:              part.Target.Size,
@@ -274,6 +281,7 @@ func (j *job) describeParts() (parts []planner.Part) {
 			DeltaSize:         neededBytes + sharedSize/partCount,
 			MissingDeltaBytes: missingBytes + missingShare,
 			Cost:              cost,
+			ExtraWorkerCount:  extraWorkerCount,
 		})
 	}
 	return parts
@@ -394,9 +402,20 @@ func (j *job) handleResult(result deltaworker.Result, isRunning bool) error {
 			j.worker.unstoredBytes[pieceIndex] += overlap
 		}
 	}
+	if j.isLastNeededPart(result.PartIndex) {
+		// The plan gives the core to another package now, which would otherwise have to start a process.
+		j.stopProcess()
+	}
 	j.rebuilder.progressCount.Add(1)
 	j.rebuilder.updateState(func() { j.rebuilder.planner.FinishPart(&j.plan, result.PartIndex, time.Now()) })
 	return nil
+}
+
+func (j *job) isLastNeededPart(partIndex int) bool {
+	j.rebuilder.mutex.Lock()
+	defer j.rebuilder.mutex.Unlock()
+	return !slices.ContainsFunc(j.plan.Parts[:partIndex], planner.Part.IsNeeded) &&
+		!slices.ContainsFunc(j.plan.Parts[partIndex+1:], planner.Part.IsNeeded)
 }
 
 // reportFailure logs and counts the job's first failure.

@@ -15,6 +15,20 @@ type schedule struct {
 	deltaBytes, networkBytes int64
 }
 
+// occupyWorkers gives part to the workers that are idle first, from readyTime on. It returns the time of its end.
+func (s *schedule) occupyWorkers(part *Part, readyTime, seconds float64) float64 {
+	slices.Sort(s.idleTimes)
+	idleTimes := s.idleTimes[:min(1+part.ExtraWorkerCount, len(s.idleTimes))]
+	endTime := seconds
+	for _, idleTime := range idleTimes {
+		endTime += max(idleTime, readyTime) / float64(len(idleTimes))
+	}
+	for workerIndex := range idleTimes {
+		idleTimes[workerIndex] = endTime
+	}
+	return endTime
+}
+
 // iterateUnits yields the groups of parts that come from one source: each part, or all of an indivisible package.
 // It omits the groups that are complete.
 func (p *Planner) iterateUnits(yield func(*Package, []Part) bool) {
@@ -64,7 +78,7 @@ func (p *Planner) predictSeconds(pkg *Package, part *Part, now time.Time) float6
 // assignParts gives a unit to the processor if its rebuild ends before the network could have downloaded it and
 // all other unassigned units.
 func (p *Planner) assignParts(now time.Time, otherBytes int64) {
-	current, savedBytes := schedule{networkBytes: otherBytes}, p.savedBytes
+	current, savedBytes := schedule{idleTimes: make([]float64, p.WorkerCount), networkBytes: otherBytes}, p.savedBytes
 	for pkg, unit := range p.iterateUnits {
 		if total := sumParts(unit); pkg.IsAwaited {
 			current.networkBytes += total.MissingBytes
@@ -74,11 +88,8 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 	for pkg, part := range p.iterateParts {
 		part.isAssigned = false
 		if pkg.IsAwaited && part.State == Running && !pkg.isControlPart(part) {
-			current.idleTimes = append(current.idleTimes, p.predictSeconds(pkg, part, now))
+			current.occupyWorkers(part, 0, p.predictSeconds(pkg, part, now))
 		}
-	}
-	for len(current.idleTimes) < p.WorkerCount {
-		current.idleTimes = append(current.idleTimes, 0)
 	}
 	rate := p.estimateRate(now)
 	toleratedTime := min(
@@ -168,19 +179,16 @@ func (p *Planner) addUnit(
 		if !part.IsNeeded() {
 			continue
 		}
-		workerIndex := slices.Index(next.idleTimes, slices.Min(next.idleTimes))
-		var startTime float64
-		if part.State == Pending {
-			startTime = next.idleTimes[workerIndex]
-		}
+		var readyTime float64
 		if next.deltaBytes += part.MissingDeltaBytes; part.MissingDeltaBytes > 0 {
-			startTime = max(startTime, latency+float64(next.deltaBytes)/rate)
+			readyTime = latency + float64(next.deltaBytes)/rate
 		}
-		partEndTime := startTime + p.predictSeconds(pkg, part, now)
-		if endTime = max(endTime, partEndTime); part.State == Pending {
-			next.idleTimes[workerIndex] = partEndTime
-			next.pendingSeconds += partEndTime - startTime
+		seconds := p.predictSeconds(pkg, part, now)
+		if part.State == Pending {
+			next.pendingSeconds += seconds * float64(1+part.ExtraWorkerCount)
+			seconds = next.occupyWorkers(part, readyTime, seconds)
 		}
+		endTime = max(endTime, seconds)
 	}
 	return next, endTime
 }

@@ -72,10 +72,11 @@ type Part struct {
 	// Size and DeltaSize count the bytes of the package and of the deltas. The caller updates the missing bytes.
 	Size, MissingBytes           int64
 	DeltaSize, MissingDeltaBytes int64
-	// Cost is the processor time of the rebuild on the reference machine.
-	Cost    time.Duration
-	State   State
-	Request Request
+	// Cost is the duration of the rebuild on the reference machine. It occupies ExtraWorkerCount further workers.
+	Cost             time.Duration
+	ExtraWorkerCount int
+	State            State
+	Request          Request
 
 	startTime time.Time
 	// isAssigned is set if the processor is to supply the part.
@@ -332,18 +333,17 @@ func iterateParts(packages []*Package) iter.Seq2[*Package, *Part] {
 	}
 }
 
-// sortForWorkers returns the queue with the assigned plain packages first, in the order of their responses. The client
-// then copies and hashes the earlier ones while the last parts run.
+// sortForWorkers returns the queue with the plain packages first, in the order of their responses. The client then
+// copies and hashes the earlier ones while the last parts run.
 func (p *Planner) sortForWorkers() []*Package {
 	computeRank := func(pkg *Package) uint64 {
-		if pkg.IsIndivisible && slices.ContainsFunc(pkg.Parts, func(part Part) bool { return part.isAssigned }) {
+		if pkg.IsIndivisible {
 			return pkg.Position
 		}
 		return math.MaxUint64
 	}
 	return slices.SortedStableFunc(slices.Values(p.queue), func(a, b *Package) int {
-		return cmp.Or(compareFlags(a.IsAwaited, b.IsAwaited), compareFlags(!a.IsIndivisible, !b.IsIndivisible),
-			cmp.Compare(computeRank(a), computeRank(b)))
+		return cmp.Or(compareFlags(a.IsAwaited, b.IsAwaited), cmp.Compare(computeRank(a), computeRank(b)))
 	})
 }
 
@@ -400,33 +400,41 @@ func (p *Planner) failStalledParts(now time.Time) {
 	}
 }
 
-// startParts also starts a part that is not assigned, if its delta has arrived: the prediction may be wrong.
+// startParts starts the assigned parts, and then the others whose deltas have arrived: the prediction may be wrong.
 // An awaited part does not wait for a background part, but preempts it.
 func (p *Planner) startParts(now time.Time) {
 	var awaitedCount, totalCount int
-	countRunning := func(pkg *Package) {
-		totalCount++
+	countRunning := func(pkg *Package, part *Part) {
+		totalCount += 1 + part.ExtraWorkerCount
 		if pkg.IsAwaited {
-			awaitedCount++
+			awaitedCount += 1 + part.ExtraWorkerCount
 		}
 	}
 	for pkg, part := range p.iterateParts {
 		if part.State == Running && !pkg.isControlPart(part) {
-			countRunning(pkg)
+			countRunning(pkg, part)
 		}
 	}
-	for pkg, part := range iterateParts(p.sortForWorkers()) {
+	startPart := func(pkg *Package, part *Part) {
 		hasWorker := totalCount < p.WorkerCount || pkg.IsAwaited && awaitedCount < p.WorkerCount
 		if pkg.isControlPart(part) {
-			continue
+			return
 		}
 		if hasWorker && part.isReady() {
 			part.State, part.startTime = Running, now
-			countRunning(pkg)
+			countRunning(pkg, part)
 		}
 		if control := &pkg.Parts[0]; pkg.isControlPart(control) && control.isReady() && part.State != Pending {
 			control.State, control.startTime = Running, now
 		}
+	}
+	for pkg, part := range iterateParts(p.sortForWorkers()) {
+		if pkg.IsAwaited && part.isAssigned {
+			startPart(pkg, part)
+		}
+	}
+	for pkg, part := range p.iterateParts {
+		startPart(pkg, part)
 	}
 	p.preemptBackgroundParts(totalCount - p.WorkerCount)
 }

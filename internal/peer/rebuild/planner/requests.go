@@ -163,7 +163,7 @@ func (p *Planner) requestPackages(w *windows, now time.Time) {
 		for _, partIndex := range slices.Backward(pkg.partOrder) {
 			switch part := &pkg.Parts[partIndex]; {
 			case part.isAssigned:
-				processorSeconds += p.predictSeconds(pkg, part, now)
+				processorSeconds += p.predictSeconds(pkg, part, now) * float64(1+part.ExtraWorkerCount)
 			case !part.IsNeeded():
 			case part.State == Failed:
 				part.Request = RequestPackage

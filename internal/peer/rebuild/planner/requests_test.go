@@ -118,3 +118,25 @@ func TestOverdueLateDeltaIsUsedOnceItAdvances(t *testing.T) {
 	pkg.Parts[0].MissingDeltaBytes -= 100e3
 	checkRequest(unmirroredStallTimeout+3*time.Second, 200e3, RequestDelta)
 }
+
+func TestPartOccupiesItsExtraWorker(t *testing.T) {
+	planner, part := newMeasuredPlanner(1e6), newPart(24e6, 0, 5*time.Second)
+	part.ExtraWorkerCount = 1
+	kernel := addPackages(planner, 1, part, part)[0]
+	planner.Update(testStartTime, 0)
+	if kernel.Parts[0].State != Running || kernel.Parts[1].State != Pending {
+		t.Errorf("expected one running and one pending part, actual %+v", kernel.Parts)
+	}
+}
+
+func TestAssignedPartsStartBeforeOthers(t *testing.T) {
+	planner := newMeasuredPlanner(3e6)
+	slowPackage := addPackages(planner, 1, newPart(24e6, 0, time.Minute))[0]
+	for _, pkg := range addPackages(planner, 2, newPart(6e6, 0, 100*time.Millisecond)) {
+		pkg.IsIndivisible = true
+	}
+	planner.Update(testStartTime, 0)
+	if state := slowPackage.Parts[0].State; state != Pending {
+		t.Errorf("state of the unassigned part: expected %d, actual %d", Pending, state)
+	}
+}
