@@ -254,6 +254,10 @@ func (r deadlineReader) Read(buffer []byte) (int, error) {
 	s.receivedSize += length
 	s.mu.Lock()
 	s.awaitingResponse = false
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		// The decoder repeats a read that fails inside a frame, which would start another timeout.
+		s.closeLocked(err)
+	}
 	s.mu.Unlock()
 	return length, err
 }

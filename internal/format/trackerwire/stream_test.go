@@ -76,3 +76,14 @@ func TestStreamWithoutAReaderIsClosedOnlyAfterTheIdleTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestPartialFrameDoesNotExtendTheIdleTimeout(t *testing.T) {
+	runWithStream(t, func(t *testing.T, stream *Stream, remote net.Conn) {
+		go func() { _, _ = remote.Write([]byte{10, 0}) }()
+		start := time.Now()
+		err := stream.Receive(&trackerpb.ServerMessage{}, 100)
+		if !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(start) != idleTimeout {
+			t.Errorf("expected a timeout after %v, actual %v after %v", idleTimeout, err, time.Since(start))
+		}
+	})
+}
