@@ -70,3 +70,61 @@ The origin now builds a lost delta again and stores it under its old numbers. Pe
 
 Two designs were rejected without a trial. If the delta stays withdrawn, every chain through that version breaks, because a new
 build has the same hash. A generation that retires the delta needs a tracker majority, and after a restart an operator's publish.
+
+## Where the time goes in the real-package storm
+
+Sixteen machines fill one host, and each has six times its share of the servers. The question for 100 separate machines was whether the ratios to
+f16bded hold when the peers' uplinks carry the storm. Seed 9453 was chosen as the first from 9450 with a kernel. The machines had 2 cores, of which tunnels
+took 0.3 to 0.7, and round trips of 40 to 150 ms. Cells are seconds from each machine's start, at 50% / 90% / the last machine.
+
+| | f16bded | Installation | Download only |
+|---|---|---|---|
+| Lists refreshed | 0.5 / 0.6 / 1.2 | 0.6 / 0.8 / 1.3 | 0.6 / 0.8 / 3.3 |
+| Downloaded | 23.5 / 47.8 / 77.4 | 8.0 / 24.1 / 35.9 | 19.7 / 33.6 / 44.4 |
+| Finished | 28.5 / 51.4 / 78.3 | 9.3 / 29.5 / 37.7 | 23.6 / 35.2 / 45.1 |
+| Limit of a machine: its CPU time over 2 cores, or its bytes over its downlink | 12.9 / 29.9 / 46.9 | 1.7 / 15.2 / 28.2 | 12.4 / 22.5 / 33.9 |
+| Limit of the swarm: all received bytes over all uplinks, 59 MB/s | 50 | 22 | 33 |
+| Until 90%: computing; transfer; disk | 59%; 1%; 0% | 36%; 3%; 1% | 67%; 0%; 0% |
+| Waiting for lists; for data | 2%; 38% | 6%; 54% | 3%; 29% |
+
+A sample of 0.1 s counts as computing above 0.75 cores, else as transfer above half of the downlink, else as disk if a thread is blocked. apt's own time counts as waiting.
+
+- **The last ones have more work.** They lag 5 to 7 generations and need a kernel. In its last 20 s such a machine fills its downlink, and uses the 1.2 cores that the tunnels leave.
+- **The median machine waits for uplinks**, which are full. In a download-only run it got 0.2 to 0.4 MB/s. The 13 machines with over 100 MB took 1,400 of all 2,080 MB.
+
+### What the first timelines showed
+
+With 16 machines and seed 11, both kinds of machine left their cores idle for the first 6 to 8 s:
+
+1. The first second requested every package whole, and the deltas then started with another round trip to the tracker.
+2. A whole upgrade's deltas fit the window of 8 MiB, so they completed together.
+3. A kernel's first part is its image, with 13.6 of the 24 MB of delta. The four parts with modules came after it.
+
+| One run each; p50 / p99 in s, received share, servers' MB | Installation | Download only |
+|---|---|---|
+| **16 machines, seed 11, the earlier codec** | | |
+| Before | 10.2 / 32.8, 20%, 37 (shared host) | 16.1 / 38.9, 25%, 54 |
+| Small probe, window of 1 MiB or 3 s, parts ordered by ratio | 10.4 / 25.4, 14%, 33 | 16.0 / 40.0, 28%, 61 |
+| The same with 2 MiB or 5 s, for deltas only | | 17.4 / 34.2, 24%, 50 |
+| **100 machines, seed 9453** | | |
+| f16bded, which treats both clients alike | 28.5 / 67.0, 42%, 144 | 29.1 / 64.5, 41%, 103 |
+| The window is also a quarter of the missing deltas (8cd0ab46) | 8.3 / 38.7, 18%, 57 | 27.0 / 51.9, 31%, 133 |
+| A job returns its process before the next one starts | 9.5 / 41.4, 20%, 69 | |
+| One kernel part on both cores; assigned parts first (445cacd2) | 9.3 / 36.2, 20%, 50 | 23.6 / 44.4, 30%, 98 |
+
+- The three changes of the second row were not measured apart. The window of 1 MiB held a lagging machine at 0.2 MB/s for 10 s, because its three packages had slow sources.
+- The window starts the cores at second 2, but **with 16 machines the median did not move**: its last delta still arrives at second 14.
+- Returning the process early shows no gain. The last row was designed from this seed's timelines, so the seed is no longer untuned.
+- Starting plain packages in apt's order gave 1.42 and 1.44 s instead of 1.56 and 1.43 at 100 Mbit/s, and 1.16 and 1.14 instead of 1.20 and 1.27 at 300.
+- On a busy host the pinned workers got 0.4 cores each, and the same storm took 1.6 times as long. Those runs were discarded.
+
+### What stands in the way
+
+- **An installation's p99, 0.55.** A kernel costs 36 CPU s and a downlink carries 3.5 MB/s. With 1.2 cores, both together need about 25 s for it and the other packages.
+  The first 6 to 8 s pass before its first part's delta has arrived from full uplinks. Without the tunnels the cores would be 1.6 times as fast.
+- **The download's p50, 0.82.** The median machine needs 12 s of both cores, and gets its 5 MB in 20 s. Ranking the lagging machines' whole packages below
+  all deltas would trade the p99's margin for it. That was not tried.
+- **One machine at 300 Mbit/s.** Its first delta arrives 0.4 s after the start, and the target leaves 0.55 s for 2.3 CPU s of patching, hashing and copying.
+- **A rate that was measured too early.** An upgrade that started while its mirror synchronized measured the origin, assigned everything to the processor, and
+  never measured again. At 1 Gbit/s a download took 3.7 to 16 s in five runs, and 1.2 to 14 s in four before these changes; f16bded took 1.2 s twice.
+  After one burst of 8 MB/s the network now keeps its share, which gave 1.3 to 4.5 s. The storms were not repeated with that rule. Why the mirror is used late was not examined.

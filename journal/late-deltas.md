@@ -62,3 +62,19 @@ each wrong guess is a 404.
 ## Result
 
 `delta/prefetch-waits-for-pending-delta.py`, an 8 MB package whose delta is 5 s late: the peer downloads 5 kB instead of 8 MB.
+
+## A client switches to a late delta
+
+A storm starts within 5 s of the publish, so its machines found few deltas built, and downloaded 73% of their bytes. A client still does not wait:
+its download is a job without a delta, which ends when a result gives the package a chain. All machines take the smallest packages first, in
+a window that outstanding deltas fill first, so little is discarded at the switch.
+
+| 16 machines, installation, one run each on an idle host | p50, s | p99, s | Received | Servers, MB |
+|---|---|---|---|---|
+| Seed 9450, prepared deltas | 5.8 | 17.5 | 13% | 22 |
+| Seed 9450, built from the start of the publish | 12.1 | 25.7 | 18% | 64 |
+| Seed 11, prepared | 10.4 | 25.4 | 14% | 33 |
+| Seed 11, built; 2 s of silence still abandoned a late delta | 13.5 | 41.0 | 20% | 103 |
+
+In the last run one machine downloaded 42 MB whole after a pause. The likely cause is the rule for unreachable origins, which a busy origin also triggered. The delta
+now stays requested, and the package returns to the processor when it advances. The order of the builds is unchanged; largest first might shorten the p99.

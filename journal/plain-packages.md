@@ -67,7 +67,7 @@ The storm has 16 machines and seed 11. The single machine has 2 cores, 32 MB in 
 
 ## Results
 
-On an idle host, with 16 machines and seeds that were not tuned on, as ratios to f16bded. [The manual](../docs/internals/deltas.md#results) has the runs.
+On an idle host, with 16 machines and seeds that were not tuned on, as ratios to f16bded. [Later runs](delta-planning.md#where-the-time-goes-in-the-real-package-storm) have 100 machines and the download client.
 
 | Installation | p50 | p99 | Received / package bytes | Server bytes |
 |---|---|---|---|---|
