@@ -114,7 +114,16 @@ The peak rate decayed whenever data waited, also for slow receivers. That rate i
 | Real reference storm, 100 peers, seed 8102, one pair | 18.3; 18.4 | 25.2; 25.2 | 90; 87 |
 | Real `shared-router`, one pair | 20.4; 19.5 | 27.2; 26.8 | 80; 86 |
 
-These runs precede the test of the mirrors' own rate.
+These runs precede the test of the mirrors' own rate. Over 60 simulated seeds with 35 peers, the pacer's changes cost `shared-router` 3% of its p50 and 4% of its p99.
+Twelve seeds had not shown that.
+
+## What remains
+
+[The final runs](../docs/reference/performance.md#a-storm-with-fast-mirrors) miss the storm's limit on seed 9412, with 442 against 346 MB. Rare files are 186 MB of that, against 11 and 14 on
+the other seeds. Many of its machines are behind symmetric NATs, which probably leaves them few connectable holders. That is not confirmed, and no fix was tried.
+The simulator has 345 MB on that seed, with 127 for rare files.
+
+`slow-holders` can understate a wait. On seeds 2 and 5 its client received only 45 and 83% of the package in the timed run, probably because it had relayed the rest to the holders before.
 
 ## Installs: attempts without a gain
 
