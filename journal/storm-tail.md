@@ -93,6 +93,15 @@ preference for fast uplinks then outweighed popularity, and the p50 of seed 9321
 | The origin orders first copies by urgency | +0.15 s |
 | A budget of 0.7 or 0.8 first copies | No change, for 1 to 3% of the limit |
 
+## Real processes
+
+Before the changes, on an idle host (commit fdd2e029 against 0.2.1), seeds 9320 to 9322 had a p99 of 43.0 and 44.7, 37.2 and 35.9, and 23.6 and 23.8 s.
+Afterwards, on a loaded one, seed 9321 had 34.1 s; [performance.md](../docs/reference/performance.md#a-storm-of-100-machines) has three new seeds.
+
+**Seed 9430 is slower than with 0.2.1**: 22.6 against 19.1 s, and 19.2 against 17.1 s for commit 40cdcce4 in the simulator. Its p99 is a 15.5 MB file with one requester, which
+shares the origin's link with a 64 MB file that has fallen back to HTTP. I suspected the preference for fast uplinks. Without it for a file's only downloader, the simulated p99
+was 22.2 s, so that was not kept. The cause is unknown.
+
 ## What stands in the way
 
 - **The typical trace:** the 4.9 s above. The next step is the 1.1 s before the first package, which has two rounds of index downloads.
