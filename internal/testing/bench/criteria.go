@@ -45,8 +45,10 @@ func (r *Report) RequireAtMost(name string, actual, limit float64) {
 func (r *Report) requireValidRun() {
 	r.RequireAtMost("failed upgrades", float64(r.Groups[0].FailureCount), 0)
 	r.RequireAtMost("host not saturated: peak CPU, %", 100*r.PeakHostCPU, 95)
+	// An overload that lasts for the whole run raises the least round trip too.
+	baseRoundTrip := min(r.MinIdleRoundTrip, Seconds(r.Options.selectRoundTrips(r.trace).Max.Seconds()))
 	r.RequireAtMost("testbed not overloaded: p90 idle round trip above the least, ms",
-		1000*float64(r.IdleRoundTrip.P90-r.MinIdleRoundTrip), 10)
+		1000*float64(r.IdleRoundTrip.P90-baseRoundTrip), 10)
 	r.Criteria = append(r.Criteria, Criterion{Name: "no daemon crashed", Passed: r.Crashes == ""})
 }
 
