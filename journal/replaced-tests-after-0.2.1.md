@@ -89,15 +89,64 @@ This check is model-labelled too. Its author wrote none of the changes, and read
 | `TestEarlyFetchLeavesNoMissInACache`, `TestCheckOfANewSuiteLeavesNoMissOfItsReleaseFile`, `TestHolePunchConnectsTwoHostsThatBlockInboundConnections` | Stricter. |
 | Scripts that lost a failure marker or gained a variant; tests that follow new signatures; the other tests of `doctor`, `monitoring`, `rotation`, `sourcetable` and `report/` | As strict or stricter. |
 
-## Later changes, without an independent check
+## Tests that changed up to 40cdcce4
 
-| Tests | Change |
+This check is model-labelled. Its author wrote none of the changes, and read the test diffs from 042bcad1 on. For the first four rows,
+which are older, it read the resulting tests or the history only.
+
+| Tests | Verdict |
 |---|---|
-| `TestEffectsOutlastAFullOutboxAndAPeerThatNeverReads` | Now `TestEffectsOutlastAPeerThatNeverReads`, because the tracker has no outbox. |
+| `TestEffectsOutlastAFullOutboxAndAPeerThatNeverReads` | Now `TestEffectsOutlastAPeerThatNeverReads`, because the tracker has no outbox. It had no assertion, and now requires that no time passes. |
 | `BenchmarkTableAnnounce` | Removed with its synthetic workload. The load generator replays recorded traffic. |
-| `TestHashBlobGivesTheSameHashesOnTwoCores` | Renamed `...OnSeveralCores`. |
-| `TestSchedulerIsNoSlowerAndUsesServersNoMore`, `shared-router` | The limit of server bytes fell from 15.7 to 10.1 MB, and [rose to 12.5](fewer-announces.md#two-tests-depended-on-one-draw). |
-| `recovery/restored-origin-withdraws-deltas` | Its publish now needs `--delta-timeout` to wait for the delta. It requires the deletion of every segment. |
-| `packaging/test/guest` | The downgrade to 0.1.0 runs `apt disable` first, and the mirror may get a request for `InRelease`. Both are changed promises. |
-| `TestHolePunchConnectsTwoHostsThatBlockInboundConnections` | **Looser:** the [open race](real-networks.md) between routers that send ICMP errors failed a CI run. It is now an expected failure, in at most one of those six cases. |
-| `transfer/plain-file-resumes-at-another-mirror` | It runs with the idle-host scripts; its limits are unchanged. `--corrupt` exceeded its 10 kB of excess by 13 kB in a loaded CI run, and by 1 to 2 kB in 5 of 24 parallel runs. In 12 runs each, 13696d09 sent as much as the current program. Probably the mirror keeps writing to a response that a delayed peer is about to close; that is not confirmed. |
+| `TestHashBlobGivesTheSameHashesOnTwoCores` | Only renamed, to `TestHashBlobGivesTheSameHashesOnSeveralCores`. |
+| `TestSchedulerIsNoSlowerAndUsesServersNoMore`, `shared-router` | The limit of server bytes fell from 15.7 to 10.1 MB, and [rose to 12.5](fewer-announces.md#two-tests-depended-on-one-draw). That is stricter than at first. |
+| `TestQueuedAnnounceIsAcknowledgedBeforeThePeerTimesOut` | It requires exactly 4 acknowledgements instead of 8, because their interval rose to half of the peer's timeout. The guarantee is the same, with less margin. |
+| `recovery/restored-origin-withdraws-deltas` | As strict. Its publish needs `--delta-timeout` to wait for the delta. It requires the deletion of every segment. |
+| `packaging/test/guest` | Changed promises: the downgrade to 0.1.0 runs `apt disable` first, and the mirror may get a request for `InRelease`. |
+| `TestHolePunchConnectsTwoHostsThatBlockInboundConnections` | **Looser, and not restored:** the [open race](real-networks.md) between routers that send ICMP errors failed a CI run. It is an expected failure in at most one of those six cases, whatever ends that punch. The old test needs a fix of the race. |
+| `transfer/plain-file-resumes-at-another-mirror` | **Looser, and not restored:** its limits are unchanged, but it runs with the idle-host scripts, so nothing checks them under load. `--corrupt` exceeded its 10 kB of excess by 13 kB in a loaded CI run, and by 1 to 2 kB in 5 of 24 parallel runs. In 12 runs each, 13696d09 sent as much as the current program. Probably the mirror keeps writing to a response that a delayed peer is about to close; that is not confirmed. |
+
+## Tests and benchmark criteria that changed after 40cdcce4
+
+This check is model-labelled. Its author wrote none of the changes, and read every hunk that changes or deletes a line of an existing test, script or
+benchmark criterion. The formulas of the bound, the wire time, the allowance and the scenarios' limits did not change.
+
+| Tests | Verdict |
+|---|---|
+| `TestSchedulerIsNoSlowerAndUsesServersNoMore`, `shared-router` | **The old row fails, and the waits did grow**; see below. The new row is as strict for its own seeds. The other rows are unchanged. |
+| The benchmarks' check of the idle round trip | Stricter, but an overload that lasts for the whole run **passed; restored.** The configured round trip limits it again. |
+| `TestVectorImplementationEqualsTheSpecification` | Removed with the assembly that it compared. `TestSymbolsOfArbitraryRowsAreDecoded` tests the remaining implementation. Unlike the old test, it decodes no random bytes; `TestDamagedDeltaIsRefused` and `FuzzRebuildPart` decode damaged ones. |
+| `TestLongSkewedStreamStaysNearItsEntropy`, `TestNumbersOfEveryMagnitudeAreDecoded` | As strict. The learning rates have another unit, and the drift is limited in both directions. |
+| The stored delta of format 2 | Regenerated, because that unreleased format changed. The one of format 1 is unchanged. |
+| `TestStormsBesideIdleMirrorsFinishMostlyFromPeers`, `transfer/sequential-client-meets-speed-floor` | Stricter: each lost an expected failure. |
+| `packaging/removal-deletes-server-socket` | Stricter: all earlier units, and an instance of the new template unit. |
+| `TestFailedUpgradeCountsAsInfiniteWait` | As strict: an infinite wait must fail a finite limit. |
+| The multi-host criteria | Now those of the `storm` scenario: wire time + 4 s instead of 1.5 x bound + 5 s, and 2% of the demand with the allowance instead of 3% without. The origin and the payload gained limits. Waits count from the real acknowledgement. The checker of promises is unchanged. |
+| The multi-host set-up | **Not comparable with earlier runs:** the untimed generations have no rate limits, and 25 s follow them instead of 50 s. The trackers divide 50 Mbit/s instead of having 10 each. As before, they do not share the origin's uplink, as they do in the reference storm. |
+| The test bed's counters | As strict: the queue's counter charges the headers of every frame. |
+| `TestRunResumesAfterARestartAndReportsOnlyTheLostFiles`, `TestTrackerIsBusyWhileItUsesMostOfItsCores`, `TestConnectRequestCrossesTrackers`, `TestEffectsOutlastAPeerThatNeverReads`, `TestQueuedAnnounceIsAcknowledgedBeforeThePeerTimesOut`, `plain/missing-list-does-not-fail-update` | Stricter. |
+| Tests that follow new signatures | As strict. |
+
+### The shared router became slower
+
+aedc3968 replaced seed 1 with seeds 1 to 3, because the median of one seed is noisy. That is true, but twelve seeds were too few to show that nothing had changed.
+These are simulated means for 35 peers, as p50 in s, p99 in s and server MB:
+
+| | Seed 1 | Seeds 1 to 3 | Seeds 1 to 12 | Seeds 37 to 96 |
+|---|---|---|---|---|
+| Limits | 4.5; 11.1; 12.5 (old) | 7.8; 12.3; 11.8 (new) | | |
+| 40cdcce4 | 2.18; 10.05; 8.67 | 7.06; 11.62; 8.22 | 7.85; 10.73; 9.14 | 9.74; 12.60; 10.96 |
+| d8996147; 445cacd2 in the last column | **4.87**; 9.13; 9.07 | 7.34; 10.82; 10.65 | 7.84; 10.81; 9.37 | 10.17; 13.07; 10.43 |
+
+| Commit, in order | Seeds 1 to 60 |
+|---|---|
+| 40cdcce4, and still c5396b8e | 9.19; 11.88; 10.47 |
+| **0aedd66c**, no supplement from a renewal or beside an unlimited grant | 9.47; 12.35; 10.15 |
+| c5497c1c, standing grants | 9.63; 12.42; 10.21 |
+| bf01d1cb | 9.69; 12.37; 10.28 |
+| **8b67f02e**, the pacer's filter of jitter | 9.99; 12.82; 10.22 |
+| 445cacd2 | 9.92; 12.73; 10.30 |
+
+The waits grew by 4 to 8%, and the server bytes fell by 2 to 5%. That is within the 15% that every row permits, so no row with this margin detects it.
+The new row stays: it is 10%, 6% and 44% above the values of 40cdcce4, where the old one was 106%, 10% and 44% above them.
+The cost was not removed, and was not measured with real processes.
