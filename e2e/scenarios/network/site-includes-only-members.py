@@ -38,22 +38,22 @@ def check_promise():
         if counted_bytes := holder.peer.get_status()["monthly_upload_bytes"]:
             failures.append(f"{counted_bytes} bytes to a member count toward the monthly limit")
 
-        outsiders = {"other public address": (other_office, setting, "--sharing=lan"), "previous release": (office,)}
+        non_members = {"other public address": (other_office, setting, "--sharing=lan"), "previous release": (office,)}
         if not uses_network:
-            outsiders |= {"other name": (office, "--site=paris"), "no name": (office, "--sharing=lan"),
-                          "own network": (office, f"--site-network={office.network}", "--sharing=lan")}
+            non_members |= {"other name": (office, "--site=paris"), "no name": (office, "--sharing=lan"),
+                            "own network": (office, f"--site-network={office.network}", "--sharing=lan")}
         uploaded_bytes = holder.peer.get_status()["bytes_uploaded"]
-        for name, (outsider_office, *arguments) in {} if IS_CONTROL else outsiders.items():
+        for name, (non_member_office, *arguments) in {} if IS_CONTROL else non_members.items():
             cluster.binary_path = os.environ["PKGSWARM_RELEASED_BINARY"] if name == "previous release" else cluster.tested_binary_path
-            outsider = outsider_office.start_workstation(generation, *arguments)
-            if (byte_count := outsider.download_file(PATH)) < SIZE:
+            non_member = non_member_office.start_workstation(generation, *arguments)
+            if (byte_count := non_member.download_file(PATH)) < SIZE:
                 failures.append(f"{name}: only {byte_count} server bytes")
-            if holder.count_dials(outsider) or bool(outsider.count_dials(holder)) != (name == "own network"):
-                failures.append(f"{name}: {holder.count_dials(outsider)} dials from the holder, {outsider.count_dials(holder)} to it")
-            outsider.peer.stop_process()
+            if holder.count_dials(non_member) or bool(non_member.count_dials(holder)) != (name == "own network"):
+                failures.append(f"{name}: {holder.count_dials(non_member)} dials from the holder, {non_member.count_dials(holder)} to it")
+            non_member.peer.stop_process()
         if byte_count := holder.peer.get_status()["bytes_uploaded"] - uploaded_bytes:
             failures.append(f"the holder uploaded {byte_count} bytes outside its site")
-        return not failures, "; ".join(failures) or "only the member got the holder's file"
+        return not failures, "; ".join(failures) or "only the member received the holder's file"
 
 
 run_check(check_promise)

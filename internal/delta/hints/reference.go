@@ -65,7 +65,7 @@ const (
 	// classPossibleRepeat is a literal that a short repeat could code too.
 	classPossibleRepeat
 	classShortRepeat
-	// classBrokenMatch is a literal in the place of a match that does not hold in the target.
+	// classBrokenMatch is a literal that replaces a match that does not hold in the target.
 	classBrokenMatch
 	// classMatch and the following values add 1 for a repeat, 2 if the reference's token has another start or is a
 	// repeat where this one is not or vice versa, and 4 times the relation of the lengths.

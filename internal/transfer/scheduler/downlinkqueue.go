@@ -20,7 +20,7 @@ const (
 	offerSampleLifetime     = time.Second
 	// Neighbors that falsify their timestamps must still deliver minFullDownlinkRate bytes per second.
 	minFullDownlinkRate = 1_000_000
-	// fullDownlinkHoldTime bridges the pauses in which senders recover from their losses.
+	// fullDownlinkHoldTime exceeds the pauses in which senders recover from their losses.
 	fullDownlinkHoldTime = 2 * time.Second
 )
 

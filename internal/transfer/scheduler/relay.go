@@ -15,7 +15,7 @@ const (
 	// minRelayFanOut is the number of subscribers from which a relay is worth an upload of a downloader.
 	minRelayFanOut = 7
 	// A relay keeps unsent copies for relayBacklogFactor times the time in which it could get another piece.
-	// Its subscribers have already got most of those elsewhere.
+	// Its subscribers have already received most of those from other peers.
 	relayBacklogFactor = 3
 )
 
