@@ -96,7 +96,8 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 		(shortUpgradeDuration - now.Sub(p.startTime)).Seconds(),
 		maxTimeShare*float64(current.networkBytes+savedBytes)/rate)
 	p.hasBacklog = p.hasBacklog || p.measureReadySeconds(now) > minBacklog.Seconds()
-	if p.hasBacklog && rate >= minFastRate || !p.Network.IsMeasured(now) && !p.hasPlainPackage() {
+	p.hasFastLink = p.hasFastLink || p.Network.peakRate >= minFastRate
+	if p.hasBacklog && rate >= minFastRate || !p.hasPlainPackage() && (p.hasFastLink || !p.Network.IsMeasured(now)) {
 		toleratedTime = 0
 	}
 

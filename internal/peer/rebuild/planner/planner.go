@@ -199,6 +199,9 @@ type Planner struct {
 	hasDeltaFailure bool
 	// hasStalled is set if the network has been silent for orderedWindowDuration since startTime.
 	hasStalled bool
+	// hasFastLink is set if a burst has reached minFastRate since startTime. A lower rate is then that of the sources,
+	// and an idle network would not notice that it has risen.
+	hasFastLink bool
 	// hasBacklog is set if the workers have been minBacklog behind since startTime.
 	hasBacklog bool
 	// baseSuccessCount and baseFailureCount count the parts with IsBaseUnverified that have ended since startTime.
@@ -209,7 +212,7 @@ type Planner struct {
 func (p *Planner) Add(pkg *Package, now time.Time) {
 	if len(p.queue) == 0 {
 		p.startTime, p.savedBytes, p.hasDeltaFailure = now, 0, false
-		p.baseSuccessCount, p.baseFailureCount, p.hasBacklog, p.hasStalled = 0, 0, false, false
+		p.baseSuccessCount, p.baseFailureCount, p.hasBacklog, p.hasStalled, p.hasFastLink = 0, 0, false, false, false
 	}
 	p.queue = append(p.queue, pkg)
 }

@@ -140,3 +140,15 @@ func TestAssignedPartsStartBeforeOthers(t *testing.T) {
 		t.Errorf("state of the unassigned part: expected %d, actual %d", Pending, state)
 	}
 }
+
+func TestFastLinkIsNotLeftIdleAfterASlowMeasurement(t *testing.T) {
+	for peakRate, isDownloadExpected := range map[float64]bool{2e6: false, 20e6: true} {
+		planner := newMeasuredPlanner(1e6)
+		planner.Network.peakRate = peakRate
+		addPackages(planner, 30, newPart(1e6, 0, time.Second))
+		planner.Update(testStartTime, 0)
+		if count := countRequests(planner, RequestPackage); count > 0 != isDownloadExpected {
+			t.Errorf("peak rate %g: expected a download %t, actual %d requests", peakRate, isDownloadExpected, count)
+		}
+	}
+}
