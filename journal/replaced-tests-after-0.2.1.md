@@ -150,3 +150,12 @@ These are simulated means for 35 peers, as p50 in s, p99 in s and server MB:
 The waits grew by 4 to 8%, and the server bytes fell by 2 to 5%. That is within the 15% that every row permits, so no row with this margin detects it.
 The new row stays: it is 10%, 6% and 44% above the values of 40cdcce4, where the old one was 106%, 10% and 44% above them.
 The cost was not removed, and was not measured with real processes.
+
+### New tests under mutation
+
+`TestSecondTrackerIsDialedLaterInALargeSwarm` and the four tests of standing grants each fail when their rule is removed.
+Two further mutants passed the scheduler's tests: a standing grant withheld a vote, or was renewed locally after its revocation.
+`TestStandingGrantIsRenewedAtTheTrackerWithAVoteOrAfterItsRevocation` fails for both.
+
+**`TestStormKeepsItsServerBytesWhenAllTrackersRestart` is weak.** It fails without the restart, but passes without the deferral of leases,
+without the retry time, and without the early reconnection of a waiting client. Its 40 peers stay within 1.5 times the bytes in each case.

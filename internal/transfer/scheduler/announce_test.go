@@ -201,3 +201,23 @@ func TestRenewalOfAStandingGrantIsSentWithTheEndOfALease(t *testing.T) {
 		t.Errorf("expected the completion within %v, actual %+v", waitReportInterval, r.announces)
 	}
 }
+
+func TestStandingGrantIsRenewedAtTheTrackerWithAVoteOrAfterItsRevocation(t *testing.T) {
+	for _, test := range []struct{ hasVote, isRevoked bool }{{false, false}, {true, false}, {false, true}} {
+		r := newRecorder()
+		r.start(Download{Blob: missingBlob, HasPieceHashes: true, Demand: Demand{Client: 1}},
+			discovery.FileReply{HolderCount: 2})
+		r.HandleReply(discovery.Reply{Spare: &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes, IsStanding: true}})
+		if test.isRevoked {
+			r.HandleReply(discovery.Reply{Spare: &discovery.SpareGrant{}})
+		}
+		r.announces = nil
+		for end := r.now + grantLifetime; r.now <= end; r.advanceBy(activeMaintenanceInterval) {
+			r.spare.wereMirrorsIdle = !test.hasVote
+		}
+		actual := slices.ContainsFunc(r.announces, func(a discovery.Announce) bool { return a.Wait != nil })
+		if expected := test.hasVote || test.isRevoked; actual != expected {
+			t.Errorf("%+v: expected wait report %t, actual %t", test, expected, actual)
+		}
+	}
+}
