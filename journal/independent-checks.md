@@ -127,3 +127,20 @@ A model that had not written these features followed their guides with real apt 
 | A partial export under stock apt, with source packages; in the roster for i386 peers of both releases; withdrawals; eight kills during changes of the selection; lost state with the same, a narrower and a misspelled selection. | Each export had the selected files. With pkgswarm enabled, apt got i386 from the other servers, also without its peer. |
 
 Not tried: systemd's units, https sources, IPv6 sites, a tracker that lies about members, and a site's storm.
+
+## Cached copies, standing grants and late deltas
+
+A model that had not written these changes tested them on real processes. It found three bugs, which are fixed, and one known issue.
+
+| Tried | Result |
+|---|---|
+| 30 rare packages among 33 peers: with `sharing` off or `lan`, an upload limit, a battery, a hold, a store of 6 MB, or of f16bded. Then a withdrawal, a larger request and a kill. | Only the small stores cached, within their size. The withdrawal deleted every copy. [A kill protected the copies, and concurrent ones exceeded 1 GiB](bugs/cached-copies-escape-their-limits.md). |
+| A rate of 1 MB/s, signed during a download of 6 MB/s; with the peer's tracker frozen or killed, and with trackers and peers of each release. Then all trackers and the holder were killed. | The mirror was near its rate from the second sample of 1 s, and the fallback completed every download. With three downloaders of one slow holder, fallbacks and supplements kept the mirror at 6 MB/s. It stayed there with f16bded too. |
+| A tracker with `-race`: 180 connections with frames and TLS records split at random, resets, half-closes, repeated identities, silent clients and a shutdown. | 6,764 replies had only their own keys. No race, no leaked descriptor, and an exit after 1 s. [A partial frame doubled the timeout](bugs/partial-frame-extends-timeout.md). |
+| Downloads beside a pending delta: `always`, a mirror without Range, a canceled first client, a withdrawal, kills of the peer and its worker, and an unreachable delta. Six rebuilds with corrupted partial files, a kill, a withdrawal or a frozen origin. | Every completed response was right, and no withdrawn file was stored. The unreachable delta cost nothing by default, and 30 s with `always`. A range in the middle of a package took 53 s instead of 36 s at 2 Mbit/s, in one run. |
+| 44 peers, one current mirror among 12 and no origin; also without uploads, and with the tracker killed. | All 264 requests succeeded, the rare files within 3.5 s. |
+| The recorder for 150 s, with seeds 9461 to 9463: 756,000 checks. | No wrong byte. With 9461 and 9462, 11 requests took 60 to 83 s. Each was for, or pipelined behind, a file that was lost after its withdrawal, while servers had faults. [Other downloads extend that wait](../docs/reference/known-issues.md#apt-waits-longer). One note was a rebuild in a full store. |
+| The recorder with 40 peers and seed 461, stopped after 330 s, before its final audit. | No wrong byte. After a power loss of the origin and all trackers, with two of their four clocks wrong, `publish` refused as documented, which the checker counts as a violation. |
+
+Not tried: a metered connection, a power loss of a caching peer by itself, a client that fills its tracker's send queue, and the pacer on shaped links.
+The codec's module tokens only got 30 s of their fuzz test. Partial files of abandoned cached copies do not count toward the 1 GiB.
