@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""In a swarm of 32 peers, servers send a rare package once, although its only downloader leaves.
+"""In a swarm of 32 peers without a mirror, the origin sends a rare package once, although its only downloader leaves.
 
 Trigger: one peer downloads a package and stops. Another requests it.
 Expected: 4 peers have cached it, and the second download takes nothing from a server. The control keeps
@@ -21,7 +21,7 @@ def count_server_bytes(peers):
 
 
 def check_promise():
-    with start_cluster(has_mirror=True, tracker_count=1) as cluster:
+    with start_cluster(tracker_count=1) as cluster:
         first_generation = cluster.publish_suite([("other", "1", 1000)])
         peers = [cluster.spawn_peer() for _ in range(PEER_COUNT)]
         for peer in peers:

@@ -13,6 +13,8 @@ import (
 const (
 	// targetSourceCount keeps a file common if one of its holders leaves or is not connectable.
 	targetSourceCount = minCommonHolderCount + 1
+	// Concurrent chains can leave a rare file with up to maxCachedHolderCount holders.
+	maxCachedHolderCount = 2 * targetSourceCount
 	// Files below minCachedSize are 85% of the files and 5% of the repeated server bytes.
 	minCachedSize = 256 << 10
 	// maxCachedSize limits the time for which one copy occupies a slow uplink.
@@ -36,8 +38,22 @@ type cacheRequest struct {
 
 // lacksSources reports whether the blob of d is worth caching, and has fewer than sourceCount sources on other nodes.
 func (s *Scheduler) lacksSources(d *download, sourceCount int) bool {
+	return s.mayBeCached(d) && !d.isRetired && d.request.holderCount+d.countOtherDownloaders() < sourceCount
+}
+
+func (s *Scheduler) mayBeCached(d *download) bool {
 	return s.tracker.swarmSize >= minCachingSwarmSize && minCachedSize <= d.Size && d.Size <= maxCachedSize &&
-		!d.isIndex && !d.isRetired && d.request.holderCount+d.countOtherDownloaders() < sourceCount
+		!d.isIndex
+}
+
+// detectPopularFile records whether the wait has a package that is common even without cached copies. Any
+// other wait keeps the strict floor, or caching would slow down the installation of a rare package.
+func (s *Scheduler) detectPopularFile() {
+	s.spare.hasPopularFile = s.spare.hasPopularFile || slices.ContainsFunc(s.downloads.values, func(d *download) bool {
+		mayBeCached := s.mayBeCached(d) && d.request.holderCount <= maxCachedHolderCount &&
+			d.countOtherDownloaders() < minRelayFanOut
+		return d.hasClient() && !d.isIndex && d.isCommon() && !mayBeCached
+	})
 }
 
 // isCaching reports whether d is a relay without subscribers, which takes every piece from peers.

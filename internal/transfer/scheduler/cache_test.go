@@ -129,3 +129,22 @@ func TestRelayAsksTheTrackerAgainBeforeItCaches(t *testing.T) {
 			len(r.announces), r.downlink.inboundBytes)
 	}
 }
+
+func TestWaitForAPackageThatMayOnlyBeCachedKeepsTheStrictFloor(t *testing.T) {
+	for _, test := range []struct {
+		swarmSize, holderCount int
+		expectsRequest         bool
+	}{
+		{minCachingSwarmSize, maxCachedHolderCount, true},
+		{minCachingSwarmSize, maxCachedHolderCount + 1, false},
+		{minCachingSwarmSize - 1, minCommonHolderCount, false},
+	} {
+		r := newSwarmRecorder(test.swarmSize)
+		r.start(Download{Blob: missingBlob, Demand: Demand{Client: 1}},
+			discovery.FileReply{HolderCount: test.holderCount})
+		r.HandleReply(discovery.Reply{Spare: &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes}})
+		if actual := len(r.requests) > 0; actual != test.expectsRequest {
+			t.Errorf("%+v: actual mirror request %v", test, actual)
+		}
+	}
+}
