@@ -58,6 +58,10 @@ So the holders have to exist before the request. A chain, in which each cache as
 **Peers pay 5 to 17 bytes for each server byte saved.** In `long-tail`, where hardly any file is requested twice, they relay 123 MB and save 2. The cost is four copies of each rare
 file, so its share of the demand falls with the swarm's size, as the gain does. On the production archive with 4,000 peers, all relaying is still 12 and 20% of the demand.
 
+**Caching first broke `long-tail` on real processes:** 5 and 3 jobs were above their floor (limit 2), and the p99 was 5.3 and 3.4 s against 0.2.1's 2.5 s. Copies from the earlier generations
+had made rare packages common, and so given them the longer floor. The simulator does not play those generations, and missed it. A wait now keeps the strict floor unless one of its packages is common
+without cached copies. That seed then passed with a p99 of 2.7 s, and the simulated days changed by under 2%.
+
 ### A full downlink
 
 A late wait learned its downlink by filling it from the mirrors, although neighbors usually had filled it. Offers then arrive 300 to 900 ms above their least delay, against
