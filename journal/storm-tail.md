@@ -98,9 +98,20 @@ preference for fast uplinks then outweighed popularity, and the p50 of seed 9321
 Before the changes, on an idle host (commit fdd2e029 against 0.2.1), seeds 9320 to 9322 had a p99 of 43.0 and 44.7, 37.2 and 35.9, and 23.6 and 23.8 s.
 Afterwards, on a loaded one, seed 9321 had 34.1 s; [performance.md](../docs/reference/performance.md#a-storm-of-100-machines) has three new seeds.
 
-**Seed 9430 is slower than with 0.2.1**: 22.6 against 19.1 s, and 19.2 against 17.1 s for commit 40cdcce4 in the simulator. Its p99 is a 15.5 MB file with one requester, which
+Commit 9ef1eba0 on a loaded host, where the runs marked ‡ failed the check of its CPU:
+
+| Seed | Demand, MB | Version | p50, s | p99, s (limit) | Server MB (limit) |
+|---|---|---|---|---|---|
+| 9430 | 831 | Current ‡ | 12.7 | **22.6** (12.2) | 132 (261) |
+| | | 0.2.1 | 12.4 | **19.1** | 139 |
+| 9431 | 1,026 | Current | 13.9 | **18.8** (17.6) | 69 (89) |
+| | | 0.2.1 ‡ | 13.8 | **19.5** | 78 |
+| 9432 | 975 | Current ‡ | 15.3 | **18.6** (16.8) | 61 (89) |
+| | | 0.2.1 ‡ | 14.7 | **19.4** | 78 |
+
+**Seed 9430 was slower than with 0.2.1** there: 22.6 against 19.1 s, and 19.2 against 17.1 s for commit 40cdcce4 in the simulator. Its p99 is a 15.5 MB file with one requester, which
 shares the origin's link with a 64 MB file that has fallen back to HTTP. I suspected the preference for fast uplinks. Without it for a file's only downloader, the simulated p99
-was 22.2 s, so that was not kept. The cause is unknown.
+was 22.2 s, so that was not kept. The cause is unknown. On an idle host the order reversed, with 21.6 against 26.7 s, so one run does not rank the versions.
 
 ## What stands in the way
 
