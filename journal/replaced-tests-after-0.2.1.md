@@ -125,6 +125,7 @@ benchmark criterion. The formulas of the bound, the wire time, the allowance and
 | The multi-host set-up | **Not comparable with earlier runs:** the untimed generations have no rate limits, and 25 s follow them instead of 50 s. The trackers divide 50 Mbit/s instead of having 10 each. As before, they do not share the origin's uplink, as they do in the reference storm. |
 | The test bed's counters | As strict: the queue's counter charges the headers of every frame. |
 | `TestRunResumesAfterARestartAndReportsOnlyTheLostFiles`, `TestTrackerIsBusyWhileItUsesMostOfItsCores`, `TestConnectRequestCrossesTrackers`, `TestEffectsOutlastAPeerThatNeverReads`, `TestQueuedAnnounceIsAcknowledgedBeforeThePeerTimesOut`, `plain/missing-list-does-not-fail-update` | Stricter. |
+| `transfer/rare-package-outlives-its-downloader` | **Looser, and not restored.** d1ec3312 removed its mirror, because a single installation of a cached package now uses idle mirrors for the speed floor. With the mirror, the second download took 737,856 server bytes instead of 0 (one run). No script limits those bytes now, and offload that was measured before d1ec3312 may be too high. |
 | Tests that follow new signatures | As strict. |
 
 ### The shared router became slower
