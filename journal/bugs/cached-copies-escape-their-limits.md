@@ -9,3 +9,6 @@
 - **Fix:** A relay writes its marker before its commit. The limit counts acquired files too, under a mutex.
   A client's request for a completed relayed file now costs one directory sync.
 - **Tests:** `transfer/rare-package-outlives-its-downloader.py` and `TestIncompleteCachedCopiesCountTowardTheirLimit`.
+- **Abandoned copies:** Their partial files lose the relay mark, and did not count either. The limit now counts every idle partial file, which
+  needs no marker and holds after a crash. A client's interrupted download therefore reduces the space for cached copies. Deleting them instead would
+  lose the pieces that a client had left before the relay. Test: `TestAbandonedRelayIsCountedBeforeAndAfterARestart`.

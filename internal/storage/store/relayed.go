@@ -34,10 +34,14 @@ func (s *Store) isRelayed(contentHash index.Hash) bool {
 	return s.relayed[contentHash]
 }
 
-// SumRelayedBytes returns the total size of the relayed blobs that are complete or acquired.
-func (s *Store) SumRelayedBytes() (byteCount int64) {
+// SumRelayedAndPartialBytes returns the total size of the relayed blobs that are complete or acquired, and the
+// disk usage of all idle partial files. Those have no relay mark, so each may be from an abandoned relay.
+func (s *Store) SumRelayedAndPartialBytes() (byteCount int64) {
 	var idleHashes []index.Hash
 	s.mutex.Lock()
+	for _, partial := range s.idlePartials {
+		byteCount += partial.diskUsage
+	}
 	for contentHash := range s.relayed {
 		if acquired := s.entries[contentHash]; acquired != nil {
 			byteCount += acquired.blob.Size

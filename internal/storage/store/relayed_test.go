@@ -83,3 +83,26 @@ func TestPersistedBlobStaysRelayedAfterACrashUntilItIsRequested(t *testing.T) {
 	requireEqual(t, "relay mark of the unrequested blob", s.isRelayed(blobs[0].SHA256), true)
 	requireEqual(t, "relay mark of the requested blob", s.isRelayed(blobs[1].SHA256), false)
 }
+
+func TestAbandonedRelayIsCountedBeforeAndAfterARestart(t *testing.T) {
+	blob, directory, crashedDirectory := generateBlob(1, 4*index.MinPieceSize), t.TempDir(), t.TempDir()
+	s := openStore(t, directory, Options{})
+	requireCounted := func(stage string, s *Store) {
+		t.Helper()
+		if actual := s.SumRelayedAndPartialBytes(); actual < 2*index.MinPieceSize {
+			t.Errorf("bytes after the %s: expected at least %d, actual %d", stage, 2*index.MinPieceSize, actual)
+		}
+	}
+	file, err := s.AcquireForRelay(blob.Blob)
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, writePieces(file, blob, 2))
+	file.Release()
+	requireCounted("release", s)
+	testcheck.RequireNoError(t, os.CopyFS(crashedDirectory, os.DirFS(directory)))
+	requireCounted("crash", openStore(t, crashedDirectory, Options{}))
+	testcheck.RequireNoError(t, s.Close())
+	s = openStore(t, directory, Options{})
+	requireCounted("restart", s)
+	testcheck.RequireNoError(t, downloadBlob(s, blob))
+	requireEqual(t, "bytes after a client's download", s.SumRelayedAndPartialBytes(), 0)
+}

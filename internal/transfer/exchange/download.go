@@ -22,7 +22,7 @@ const (
 	maxFetchAttempts = 3
 	// maxStartingRelays limits the relays that wait for the disk before they start.
 	maxStartingRelays = 16
-	// maxCachedBytes is the size of all relayed files from which the peer caches no more rare ones for the swarm.
+	// maxCachedBytes is the size of all relayed and partial files from which the peer accepts no more cached copies.
 	maxCachedBytes = 1 << 30
 	// A long transfer that cannot be resumed outlives a canceled Fetch by rejoinTimeout,
 	// because the gateway makes its client repeat a request that has had no data for long.
@@ -218,7 +218,7 @@ func (e *Exchange) acquireRelay(key index.BlobKey, isCached bool) {
 func (e *Exchange) acquireForCache(blob index.Blob) (*store.File, error) {
 	e.cacheMutex.Lock()
 	defer e.cacheMutex.Unlock()
-	if e.config.Store.SumRelayedBytes()+blob.Size > maxCachedBytes || !e.config.Store.HasRoom(blob.Size) {
+	if e.config.Store.SumRelayedAndPartialBytes()+blob.Size > maxCachedBytes || !e.config.Store.HasRoom(blob.Size) {
 		return nil, store.ErrNoSpace
 	}
 	return e.config.Store.AcquireForRelay(blob)
