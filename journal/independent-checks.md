@@ -130,7 +130,7 @@ Not tried: systemd's units, https sources, IPv6 sites, a tracker that lies about
 
 ## Cached copies, standing grants and late deltas
 
-A model that had not written these changes tested them on real processes. It found three bugs, which are fixed, and one known issue.
+A model that had not written these changes tested them on real processes. It found five bugs, which are fixed.
 
 | Tried | Result |
 |---|---|
@@ -139,8 +139,8 @@ A model that had not written these changes tested them on real processes. It fou
 | A tracker with `-race`: 180 connections with frames and TLS records split at random, resets, half-closes, repeated identities, silent clients and a shutdown. | 6,764 replies had only their own keys. No race, no leaked descriptor, and an exit after 1 s. [A partial frame doubled the timeout](bugs/partial-frame-extends-timeout.md). |
 | Downloads beside a pending delta: `always`, a mirror without Range, a canceled first client, a withdrawal, kills of the peer and its worker, and an unreachable delta. Six rebuilds with corrupted partial files, a kill, a withdrawal or a frozen origin. | Every completed response was right, and no withdrawn file was stored. The unreachable delta cost nothing by default, and 30 s with `always`. A range in the middle of a package took 53 s instead of 36 s at 2 Mbit/s, in one run. |
 | 44 peers, one current mirror among 12 and no origin; also without uploads, and with the tracker killed. | All 264 requests succeeded, the rare files within 3.5 s. |
-| The recorder for 150 s, with seeds 9461 to 9463: 756,000 checks. | No wrong byte. With 9461 and 9462, 11 requests took 60 to 83 s. Each was for, or pipelined behind, a file that was lost after its withdrawal, while servers had faults. [Other downloads extend that wait](../docs/reference/known-issues.md#apt-waits-longer). One note was a rebuild in a full store. |
+| The recorder for 150 s, with seeds 9461 to 9463: 756,000 checks. | No wrong byte. With 9461 and 9462, 11 requests took 60 to 83 s. Each was for, or pipelined behind, a file that was lost after its withdrawal, while servers had faults. [Other downloads extended that wait](bugs/ledger-other-download-delays-404.md). One note was a rebuild in a full store. |
 | The recorder with 40 peers and seed 461, stopped after 330 s, before its final audit. | No wrong byte. After a power loss of the origin and all trackers, with two of their four clocks wrong, `publish` refused as documented, which the checker counts as a violation. |
 
 Not tried: a metered connection, a power loss of a caching peer by itself, a client that fills its tracker's send queue, and the pacer on shaped links.
-The codec's module tokens only got 30 s of their fuzz test. Partial files of abandoned cached copies do not count toward the 1 GiB.
+The codec's module tokens only got 30 s of their fuzz test. Partial files of abandoned cached copies [did not count](bugs/cached-copies-escape-their-limits.md) toward the 1 GiB.

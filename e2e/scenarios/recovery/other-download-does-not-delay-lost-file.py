@@ -6,7 +6,6 @@ A held peer requests that package while it slowly receives another from a mirror
 Expected: the request ends within 40 s. The control has no other download.
 """
 # slow
-# expected-failure: the request has ended: False
 from lib import IS_CONTROL
 
 import concurrent.futures

@@ -395,3 +395,41 @@ func TestOtherDownloadersExtendNoWaitForAFileThatTheOriginLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestOtherDownloadsExtendTheTimeoutOnlyIfASourceMayHaveTheBlob(t *testing.T) {
+	other := index.Blob{Key: 500, Size: 4000 * index.MinPieceSize}
+	for _, test := range []struct {
+		originResult, mirrorResult   ServerResult
+		holderCount, downloaderCount int
+		expectsEnd                   bool
+	}{
+		{ServerPending, ServerNotFound, 0, 0, true},
+		{ServerPending, ServerNotFound, 0, 1, true},
+		{ServerPending, ServerNotFound, 1, 0, false},
+		{ServerPending, ServerBusy, 0, 0, false},
+		{ServerBusy, ServerNotFound, 0, 0, false},
+	} {
+		r := newRecorder()
+		r.start(Download{Blob: other, HasPieceHashes: true}, discovery.FileReply{HolderCount: 1})
+		r.start(Download{Blob: missingBlob}, discovery.FileReply{
+			LeaseBytes: missingBlob.Size, HolderCount: test.holderCount, DownloaderCount: test.downloaderCount,
+		})
+		r.HandleContentServerFailure(0)
+		for end := r.now + 2*unreachableTimeout; r.now < end; r.advanceBy(activeMaintenanceInterval) {
+			r.receive(newCompleteOffer(other, 2))
+			for _, inbound := range slices.Clone(r.neighbors.get(neighborID).inbound) {
+				r.HandlePiece(neighborID, inbound.key, inbound.pieceIndex, true)
+			}
+			for ; len(r.requests) > 0; r.requests = r.requests[1:] {
+				if request := r.requests[0]; request.FromOrigin {
+					r.HandleServerResult(request, test.originResult)
+				} else {
+					r.HandleServerResult(request, test.mirrorResult)
+				}
+			}
+		}
+		if hasEnded := len(r.endErrors) > 0; hasEnded != test.expectsEnd {
+			t.Errorf("%+v: actual errors %v", test, r.endErrors)
+		}
+	}
+}
