@@ -127,4 +127,27 @@ With 16 machines and seed 11, both kinds of machine left their cores idle for th
 - **One machine at 300 Mbit/s.** Its first delta arrives 0.4 s after the start, and the target leaves 0.55 s for 2.3 CPU s of patching, hashing and copying.
 - **A rate that was measured too early.** An upgrade that started while its mirror synchronized measured the origin, assigned everything to the processor, and
   never measured again. At 1 Gbit/s a download took 3.7 to 16 s in five runs, and 1.2 to 14 s in four before these changes; f16bded took 1.2 s twice.
-  After one burst of 8 MB/s the network now keeps its share, which gave 1.3 to 4.5 s. The storms were not repeated with that rule. Why the mirror is used late was not examined.
+  After one burst of 8 MB/s the network now keeps its share, which gave 1.3 to 4.5 s. The storms were not repeated with that rule. The next section has the cause.
+
+## The slow first measurement came from the origin's decline backoff
+
+In the log of a slow run, both mirrors lacked the generation. The 26 packages under 1 MiB arrived within 0.45 s. The 7 larger ones
+received no byte in the first second, and the planner measured 1 MB/s and assigned them to the processor.
+
+After a miss, a download avoids the mirrors for 10 s. A small file then comes over the origin's HTTP interface, and a large one only through its session.
+The peer subscribes to both kinds, and declines the offers of files that HTTP already delivers. Each decline doubled the origin's backoff for the
+whole session, from 10 to 640 ms, and only an accepted piece reset it. That log suggests six declines, four of them for index files before the upgrade.
+
+The origin now starts no backoff if the receiver already has the offered pieces and is the blob's only downloader. The planner is unchanged.
+
+The real packages were not available for a repetition. The substitute had 4 packages of 1.5 to 4 MB and 20 of 60 kB, a mirror that lacked them,
+and loopback without delay, on a busy host. Cells are the seconds of four downloads.
+
+| | `--deltas=off` | `--deltas=auto` |
+|---|---|---|
+| Before | 0.61, 0.79, 1.01, 1.13 | 0.77, 0.78, 0.88, 1.23 |
+| After | 0.25, 0.30, 0.35, 0.83 | 0.28, 0.51, 0.68, 1.22 |
+
+f16bded has the same backoff, and took 1.7 s twice without deltas on a similar workload. A fast run of the benchmark may only mean that a mirror synchronized in time.
+The slow runs that remain were not traced. The origin's session also starts with a credit of 32 KiB, which took 0.4 s to grow in one trace.
+The planner still takes a silent source for a slow link.

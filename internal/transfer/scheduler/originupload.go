@@ -139,6 +139,20 @@ func reserveUncoveredPieces(sub *subscription, size int) *bitset.BitSet {
 	return reserved
 }
 
+// isObsoleteForOnlySubscriber reports whether the receiver obtained all offered pieces elsewhere, as over HTTP, and no
+// other peer downloads those blobs. Its decline then predicts nothing about its other subscriptions.
+func (o *pendingOffer) isObsoleteForOnlySubscriber() bool {
+	for _, share := range o.shares {
+		sub := share.subscription
+		hasPieces := int(sub.excluded.Count()) == sub.blob.pieceCount ||
+			(share.reserved != nil && sub.excluded.IsSuperSet(share.reserved))
+		if sub.blob.peakSubscriberCount > 1 || (!sub.removed && !hasPieces) {
+			return false
+		}
+	}
+	return true
+}
+
 // releaseOfferedPieces makes the pieces of an offer available to every subscriber. Accepted ones are covered again.
 func (b *blobState) releaseOfferedPieces(reserved *bitset.BitSet) {
 	b.origin.covered.InPlaceDifference(reserved)

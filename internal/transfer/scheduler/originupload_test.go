@@ -98,3 +98,39 @@ func TestOriginPrefersAFastUplinkUnlessAnotherBlobIsMuchMorePopular(t *testing.T
 			priorityNoise, slow, fast, popular)
 	}
 }
+
+// A peer subscribes to a small blob and requests it over HTTP, so it declines the offer that is already in transit.
+func TestObsoleteOfferDelaysOnlyASubscriberOfASharedBlob(t *testing.T) {
+	key := uint64(storedBlob.Key)
+	excluded := &sessionpb.PieceSet{ByteOffset: 6}
+	for name, test := range map[string]struct {
+		message           *sessionpb.Message
+		isBusy            bool
+		isBackoffExpected bool
+	}{
+		"pieces in flight": {
+			message: &sessionpb.Message{Progress: []*sessionpb.Progress{{Key: key, Excluded: excluded}}},
+		},
+		"unsubscribed":   {message: &sessionpb.Message{UnsubscribedKeys: []uint64{key}}},
+		"pieces missing": {message: &sessionpb.Message{}, isBackoffExpected: true},
+		"busy": {
+			message: &sessionpb.Message{UnsubscribedKeys: []uint64{key}}, isBusy: true, isBackoffExpected: true,
+		},
+		"other subscribers": {
+			message: &sessionpb.Message{
+				Progress: []*sessionpb.Progress{{Key: key, Excluded: excluded, SubscriberCount: 1}},
+			},
+			isBackoffExpected: true,
+		},
+	} {
+		r, sub := newOriginRecorder(storedBlob)
+		test.message.Answers = []*sessionpb.Answer{{Busy: test.isBusy}}
+		r.HandleMessage(neighborID, test.message)
+		if r.disconnectReason != nil {
+			t.Fatalf("%s: expected an open session, actual %v", name, r.disconnectReason)
+		}
+		if n := sub.neighbor; (n.nextOfferAt > r.now || n.declineCount > 0) != test.isBackoffExpected {
+			t.Errorf("%s: expected a backoff %t, actual decline count %d", name, test.isBackoffExpected, n.declineCount)
+		}
+	}
+}

@@ -106,6 +106,9 @@ func (s *Scheduler) applyAnswer(n *neighbor, answer *sessionpb.Answer) error {
 		n.declineCount, n.lastTransferAt = 0, s.now
 		return nil
 	}
+	if s.IsOrigin && !answer.Busy && offer.isObsoleteForOnlySubscriber() {
+		return nil
+	}
 	backoff := minDeclineBackoff << n.declineCount
 	if backoff < maxDeclineBackoff {
 		n.declineCount++
