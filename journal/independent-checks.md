@@ -144,3 +144,6 @@ A model that had not written these changes tested them on real processes. It fou
 
 Not tried: a metered connection, a power loss of a caching peer by itself, a client that fills its tracker's send queue, and the pacer on shaped links.
 The codec's module tokens only got 30 s of their fuzz test. Partial files of abandoned cached copies [did not count](bugs/cached-copies-escape-their-limits.md) toward the 1 GiB.
+
+After those fixes, at commit b8796b6a, the recorder ran again with seeds 9461, 9462 and 9464: 744,000 checks, and no wrong byte. With seed 9461, seven requests
+still exceeded the bound of 60 s. The three that the checker prints were for one file, and failed after 73 to 100 s. Five notes of failed rebuilds were not traced.
