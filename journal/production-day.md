@@ -91,6 +91,24 @@ waits each got more than half a median uplink from mirrors that were 60 to 100% 
 The other seeds had 210 to 237 MB, and this one 186 without the deferral. Pausing at that threshold too, and counting a period with a request older than 300 ms as measured,
 saved 3 of 74 MB in storms of 100 peers, which is within the noise.
 
+## Discarded runs
+
+These runs of 200 peers saturated their host, with CPU peaks of 96 to 100%: four of commit 6c8a5f19 or 0.2.1 ran at once, and the one with a † ran on a shared host.
+Those with a ‡ also failed the check of the idle round trips. No upgrade failed.
+
+| Scenario | Seed | Commit | p50, s | p99, s | Offload | Server MB (limit) |
+|---|---|---|---|---|---|---|
+| `production-day-prefetch` | 9420 | 6c8a5f19 ‡ | 0.5 | 16.7 | 92.9% | 280 (366) |
+| | 9421 | 6c8a5f19 ‡ | 0.7 | 14.5 | 94.2% | 287 (345) |
+| | 9422 | 1757e94b † | 0.2 | 24.7 | 93.8% | 250 (321) |
+| `production-day` | 9420 | 6c8a5f19 | 2.9 | 19.1 | 86.7% | 526 (702) |
+| | 9421 | 6c8a5f19 | 3.4 | 27.3 | 93.4% | 329 (703) |
+| | 9422 | 6c8a5f19 | 2.9 | 25.4 | 92.8% | 293 (655) |
+
+[The valid runs](../docs/reference/performance.md#a-day-with-idle-mirrors), of commit 37fa102c, sent more on every seed: 0 to 12% with prefetch, and 4 to 33% without. The load and the code both differ,
+including the strict floor for cached packages, so the cause is not known. Their host was a virtual machine, whose CPUs waited for physical ones for a total of 615 s in `production-day` 9421,
+560 s in `production-day-prefetch` 9422, and 6 to 146 s in the others, of about 6,500 CPU seconds available in each run.
+
 ## Bugs found
 
 - A piece that arrived after its download was canceled counted with a negative length in `server_bytes_by_reason`.
