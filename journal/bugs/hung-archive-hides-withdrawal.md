@@ -4,6 +4,8 @@
 - **Symptom:** Under a low `ulimit`, with its peer dead, apt installed a withdrawn package although that archive's origin answered.
   A refusal without a reason also ended in `: ""`.
 - **Cause:** One `apt-helper` fetched the lists of all archives. It has one queue for all ports of a host, so the hung origin used up the 4 s.
-- **Fix:** Each archive has its own `apt-helper`, and they run concurrently. The servers of one archive on one host still share a queue.
-  One process for each URL would separate those too, but this code also runs under a low process limit.
-- **Test:** `withdrawal/hung-archive-hides-no-withdrawal.py`.
+- **First fix:** One `apt-helper` for each archive. That left the same bug among one archive's servers: with its origin frozen,
+  apt 2.6 and 3.0 installed a package whose withdrawal the mirror on the same host listed.
+- **Fix:** One `apt-helper` for each URL. This code also runs under a low process limit, so one `timeout` covers all of them, and `xargs`
+  starts them: it waits for a child when `fork` fails, where the shell would exit. Each URL takes two processes.
+- **Tests:** `withdrawal/hung-archive-hides-no-withdrawal.py` and `withdrawal/hung-server-hides-no-withdrawal.py`.

@@ -54,17 +54,12 @@ create_output_directory() {
 	return 1
 }
 
-# start_list_downloads downloads one archive's lists to output_directory, in the background. Each archive has its own
-# apt-helper, because that has one queue for all ports of a host, in which a hung server blocks the others.
-start_list_downloads() {
-	list_urls=$(cat "$copy_directory/@LIST_URLS@") archive_count=$((archive_count + 1))
-	set --
-	for url in $list_urls; do
-		set -- "$@" "$url" "$output_directory/$archive_count-$#" ''
-	done
-	# shellcheck disable=SC2086 # Each line is one option.
-	PKGSWARM_USE_STOCK_METHOD=1 timeout 4 /usr/lib/apt/apt-helper $options --option=Acquire::Retries=0 \
-		--option=Acquire::http::No-Cache=true download-file "$@" </dev/null >&2 &
+# print_list_downloads prints the URL of each of one archive's lists, and a path in output_directory, one on each line.
+print_list_downloads() {
+	while IFS= read -r url; do
+		list_count=$((list_count + 1))
+		printf '%s\n' "$url" "$output_directory/$list_count"
+	done <"$copy_directory/@LIST_URLS@"
 }
 
 # fetch_withdrawals SETTINGS prints the hashes that the servers list, for a machine on which pkgswarm cannot start.
@@ -74,10 +69,13 @@ fetch_withdrawals() (
 	output_directory=$(create_output_directory) || exit
 	trap 'rm -rf "$output_directory"' EXIT
 	chown _apt "$output_directory"
-	IFS=$newline archive_count=0
+	IFS=$newline list_count=0
 	set -f
-	for_each_archive start_list_downloads
-	wait
+	# Each URL has its own apt-helper, because that has one queue for all ports of a host, which a hung server blocks.
+	# shellcheck disable=SC2086 # Each line is one option.
+	for_each_archive print_list_downloads |
+		PKGSWARM_USE_STOCK_METHOD=1 timeout 4 xargs -r -d '\n' -n 2 -P 0 /usr/lib/apt/apt-helper $options \
+			--option=Acquire::Retries=0 --option=Acquire::http::No-Cache=true download-file >&2
 	set +f
 	for path in "$output_directory"/*; do
 		head -c 1000000 "$path" | grep -xE '[0-9a-f]{64}'
