@@ -24,14 +24,14 @@ type Lists struct {
 }
 
 // LocateLists returns the lists of the running apt, without those of other archives than the selected one.
-func (c Configuration) LocateLists(ctx context.Context) Lists {
-	return Lists{Directory: c.ListsDirectory(), IsExcluded: c.MatchOtherLists(ctx)}
+func (c Configuration) LocateLists(ctx context.Context, readMirrorList MirrorListReader) Lists {
+	return Lists{Directory: c.ListsDirectory(), IsExcluded: c.MatchOtherLists(ctx, readMirrorList)}
 }
 
 // LocateLists is like [Configuration.LocateLists]. If apt-config fails, it returns all lists of the default directory.
-func (s System) LocateLists(ctx context.Context) Lists {
+func (s System) LocateLists(ctx context.Context, readMirrorList MirrorListReader) Lists {
 	if configuration, err := s.ReadConfiguration(ctx); err == nil {
-		return configuration.LocateLists(ctx)
+		return configuration.LocateLists(ctx, readMirrorList)
 	}
 	return Lists{Directory: s.resolvePath(listsDirectory)}
 }

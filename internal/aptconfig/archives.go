@@ -105,20 +105,41 @@ func FindArchiveName(archives []Settings, repositoryURI, uri string) string {
 	return name
 }
 
+// MirrorListReader returns the entries of the mirror list at listPath, which may be compressed.
+type MirrorListReader func(listPath string) ([]Mirror, error)
+
+// findSourceArchive is like [FindArchiveName] for a whole source. It also knows a remote mirror list, by apt's copy.
+func (c Configuration) findSourceArchive(repositoryURI string, readMirrorList MirrorListReader) string {
+	archives := c.ListArchives()
+	name := FindArchiveName(archives, repositoryURI, "")
+	if name != NoArchive || !strings.HasPrefix(repositoryURI, "mirror") {
+		return name
+	}
+	// An unreadable list belongs to no archive, so every hold applies to it.
+	mirrors, _ := readMirrorList(LocateMirrorList(c.ListsDirectory(), repositoryURI))
+	archives = slices.DeleteFunc(archives, func(archive Settings) bool {
+		return !slices.ContainsFunc(mirrors, func(m Mirror) bool { return archive.ArchiveURLs.ContainsSource(m.URI) })
+	})
+	if len(archives) != 1 {
+		return NoArchive
+	}
+	return archives[0].Name
+}
+
 // MatchOtherLists returns a function that reports whether a name in apt's lists directory belongs to another archive
 // than the selected one. If there is such an archive, its first call asks apt for the sources.
-func (c Configuration) MatchOtherLists(ctx context.Context) func(listName string) bool {
+func (c Configuration) MatchOtherLists(ctx context.Context, readMirrorList MirrorListReader) func(listName string) bool {
 	mapPrefixes := sync.OnceValue(func() map[string]bool {
 		if len(c.listOtherArchives()) == 0 {
 			return nil
 		}
-		archives, isOtherByPrefix := c.ListArchives(), map[string]bool{}
+		isOtherByPrefix := map[string]bool{}
 		uris, _ := c.ListSourceURIs(ctx) // Without them, only the lists of mirror lists are not recognized.
-		for _, archive := range archives {
+		for _, archive := range c.ListArchives() {
 			uris = append(uris, archive.ArchiveURLs...)
 		}
 		for _, uri := range uris {
-			name := FindArchiveName(archives, uri, "")
+			name := c.findSourceArchive(uri, readMirrorList)
 			prefix := formatSourcePrefix(strings.TrimSuffix(uri, "/") + "/")
 			isOtherByPrefix[prefix] = name != NoArchive && name != c.Lookup(SelectionKey)
 		}

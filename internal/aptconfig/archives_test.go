@@ -52,3 +52,22 @@ func TestEnableAndDisableKeepTheOtherArchives(t *testing.T) {
 		t.Errorf("after the last archive: expected no scripts, actual error %v", err)
 	}
 }
+
+func TestRemoteMirrorListBelongsToTheOnlyArchiveAmongItsEntries(t *testing.T) {
+	configuration := ParseConfiguration([]string{
+		formatSettingKey("", archiveURLsName) + "=http://a.example/debian",
+		formatSettingKey("company", archiveURLsName) + "=http://a.example/debian/company",
+	})
+	for content, expected := range map[string]string{
+		"http://b.example\nhttp://a.example/debian/":               "",
+		"http://a.example/debian/company":                          "company",
+		"http://a.example/debian\nhttp://a.example/debian/company": NoArchive,
+		"http://a.example/debian/vendor":                           NoArchive,
+		"":                                                         NoArchive,
+	} {
+		readMirrorList := func(string) ([]Mirror, error) { return ParseMirrorList(content), nil }
+		if actual := configuration.findSourceArchive("mirror+http://c.example/list/", readMirrorList); actual != expected {
+			t.Errorf("list %q: expected archive %q, actual %q", content, expected, actual)
+		}
+	}
+}

@@ -114,7 +114,7 @@ func newMethod(p *process, scheme string, firstMessage child.Message) *method {
 	settings := configuration.Settings()
 	m := &method{
 		process: p, scheme: scheme, configuration: configuration, settings: settings, firstMessage: firstMessage,
-		lists:       configuration.LocateLists(context.Background()),
+		lists:       configuration.LocateLists(context.Background(), aptprotocol.ReadMirrorList),
 		retryPolicy: configuration.ReadRetryPolicy(),
 		requestTemplate: aptprotocol.Request{
 			RequiresTLS:     scheme == "https",

@@ -219,7 +219,7 @@ func disableApt(command *cobra.Command, system aptconfig.System, includesAll boo
 	if err != nil {
 		return err
 	}
-	if hasRemoved, err := system.LocateLists(ctx).RemoveAhead(); err != nil {
+	if hasRemoved, err := system.LocateLists(ctx, aptprotocol.ReadMirrorList).RemoveAhead(); err != nil {
 		return err
 	} else if hasRemoved {
 		fmt.Fprintln(output, "deleted the package lists that were ahead of the mirror; run 'apt update'")

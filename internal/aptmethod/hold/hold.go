@@ -34,7 +34,8 @@ type Hold struct {
 func Read(configuration aptconfig.Configuration) Hold {
 	overrides := aptprotocol.LoadOverrides(configuration)
 	archiveURLs := slices.Concat(configuration.Settings().ArchiveURLs, overrides.ListServerURLs(), overrides.MirrorURLs)
-	return Hold{overrides, archiveURLs, new(sync.Map), configuration.MatchOtherLists(context.Background())}
+	isOtherList := configuration.MatchOtherLists(context.Background(), aptprotocol.ReadMirrorList)
+	return Hold{overrides, archiveURLs, new(sync.Map), isOtherList}
 }
 
 // IsActive reports whether the peer is on hold, or may be because the record is unreadable.

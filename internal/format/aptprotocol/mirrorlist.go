@@ -1,6 +1,7 @@
 package aptprotocol
 
 import (
+	"errors"
 	"io"
 	"os"
 
@@ -14,6 +15,9 @@ const maxMirrorListSize = 16 << 20
 // ReadMirrorList returns the entries of apt's mirror list at listPath, which may be compressed.
 func ReadMirrorList(listPath string) ([]aptconfig.Mirror, error) {
 	file, err := os.Open(listPath)
+	if errors.Is(err, os.ErrNotExist) {
+		file, err = os.Open(listPath + ".FAILED") // apt renames its copy of a remote list after a failed download.
+	}
 	if err != nil {
 		return nil, err
 	}
