@@ -91,31 +91,39 @@ const (
 
 // computeTransition returns the next state and action of a file that is no release file.
 func computeTransition(current state, at position, result event) (state, action) {
-	switch {
-	case result == eventAnswered:
-		return stateFinished, actionNone
-	case result == eventDelivered:
-		return stateFinished, actionReportDone
-	case result == eventRepeat:
-		return current, actionRequestFromPeer
-	case result == eventPrefixMismatch:
-		return current, actionRestartAtChild
-	case current == stateAtServer:
-		return computeServerTransition(at, result)
-	case current == statePeerAfterMirror:
-		if next := selectMirrorState(result); next != stateMirrorThenPeer {
-			return computeMirrorTransition(next, positionLast, eventMissing)
-		}
-		return stateFinished, actionRedirectToServers
-	case current != stateAtPeer:
-		return computeMirrorTransition(current, at, result)
-	case at == positionAfterMirrors:
-		return computeMirrorTransition(selectMirrorState(result), positionLast, eventMissing)
-	case selectMirrorState(result) == stateMirrorOnly:
-		return stateMirrorOnly, actionRequestFromChild
-	default:
-		return selectMirrorState(result), actionRequestFromMirror
+	next, selected := stateFinished, selectAction(current, at, result)
+	switch selected {
+	case actionRequestFromPeer, actionRestartAtChild, actionRequestFromChildAfterDelay:
+		next = current
+	case actionRequestFromMirror, actionRequestFromChild:
+		next = selectMirrorState(result)
+	case actionRequestFromPeerAfterDelay:
+		next = stateAtPeer
+	case actionRequestFromPeerWithoutLimits:
+		next = statePeerAfterMirror
 	}
+	return next, selected
+}
+
+// unconditionalActions has the action of each event that needs the same one in every state.
+var unconditionalActions = map[event]action{
+	eventAnswered:       actionNone,
+	eventDelivered:      actionReportDone,
+	eventRepeat:         actionRequestFromPeer,
+	eventPrefixMismatch: actionRestartAtChild,
+}
+
+func selectAction(current state, at position, result event) action {
+	if selected, isUnconditional := unconditionalActions[result]; isUnconditional {
+		return selected
+	}
+	switch current {
+	case stateAtServer:
+		return selectActionAfterServer(at, result)
+	case stateAtPeer, statePeerAfterMirror:
+		return selectActionAfterPeer(current, at, selectMirrorState(result))
+	}
+	return selectActionAfterMirror(current, at, result)
 }
 
 // selectMirrorState returns the state that follows result, which is the peer's.
@@ -134,42 +142,55 @@ func selectMirrorState(result event) state {
 	}
 }
 
-func computeMirrorTransition(current state, at position, result event) (state, action) {
+func selectActionAfterPeer(current state, at position, mirrorState state) action {
+	if current == statePeerAfterMirror && mirrorState == stateMirrorThenPeer {
+		mirrorState = stateMirrorThenServers // The peer has had its second request.
+	}
+	if current == statePeerAfterMirror || at == positionAfterMirrors {
+		return selectActionAfterMirror(mirrorState, positionLast, eventMissing)
+	}
+	if mirrorState == stateMirrorOnly {
+		return actionRequestFromChild
+	}
+	return actionRequestFromMirror
+}
+
+func selectActionAfterMirror(current state, at position, result event) action {
 	isMissing := result == eventMissing || result == eventForbidden || result == eventMismatch
 	switch {
 	case current == stateMirrorOnly:
-		return stateFinished, actionForwardResult
+		return actionForwardResult
 	case current == stateMirrorWhileOffline && result == eventOutage:
-		return stateAtPeer, actionRequestFromPeerAfterDelay
+		return actionRequestFromPeerAfterDelay
 	case at == positionBeforeAlternate && result == eventMismatch:
 		// After a wrong hash, apt 2.6 tries no alternate URI, and apt 3 none on the same host.
-		return stateFinished, actionFailPermanently
+		return actionFailPermanently
 	case at == positionBeforeAlternate:
-		return stateFinished, actionForwardResult
+		return actionForwardResult
 	case result == eventRedirect:
-		return stateFinished, actionRedirectWithReturn
+		return actionRedirectWithReturn
 	case current == stateMirrorThenPeer:
-		return statePeerAfterMirror, actionRequestFromPeerWithoutLimits
+		return actionRequestFromPeerWithoutLimits
 	case !isMissing:
-		return stateFinished, actionForwardResult
+		return actionForwardResult
 	case current == stateMirrorThenProbe:
-		return stateFinished, actionRedirectToAnsweringServer
+		return actionRedirectToAnsweringServer
 	default:
-		return stateFinished, actionRedirectToServers
+		return actionRedirectToServers
 	}
 }
 
-// computeServerTransition leaves no transient failure to apt. Its delayed retries can deadlock apt 2.6,
+// selectActionAfterServer leaves no transient failure to apt. Its delayed retries can deadlock apt 2.6,
 // and their end would turn the mirror's error into a warning.
-func computeServerTransition(at position, result event) (state, action) {
+func selectActionAfterServer(at position, result event) action {
 	switch {
 	case result == eventRedirect:
-		return stateFinished, actionFollowServerRedirect
+		return actionFollowServerRedirect
 	case result == eventForbidden:
-		return stateFinished, actionRedirectToArchivePath
+		return actionRedirectToArchivePath
 	case result == eventBusy && at == positionLast:
-		return stateAtServer, actionRequestFromChildAfterDelay
+		return actionRequestFromChildAfterDelay
 	default:
-		return stateFinished, actionFailPermanently
+		return actionFailPermanently
 	}
 }
