@@ -119,7 +119,7 @@ A model that had not written these features followed their guides with real apt 
 |---|---|
 | A machine that f16bded enabled, with a hold and a withdrawal: a new binary, then `join --name`. With the packages: upgrade, reinstallation, `dpkg-reconfigure`, removal, downgrade, purge and another `join`. | The hold and the withdrawal stayed until `apt disable`. The downgrade drops the named archive from apt. |
 | One archive's peer dead, frozen or without its state directory, its servers frozen, and a low `ulimit`. | [A hung origin hid the other archive's withdrawal](bugs/hung-archive-hides-withdrawal.md). A frozen peer delayed the other archive's installation by 1 s, and by 2 s with frozen servers; the guide had promised no effect. |
-| Nested URLs with one suite identity, redundant slashes, credentials, and local, remote and mixed mirror lists, each with a hold. | A hold deletes the lists of the other archive's remote mirror list, which is a known issue. It also holds a disabled archive of the same identity, which the guide omitted. |
+| Nested URLs with one suite identity, redundant slashes, credentials, and local, remote and mixed mirror lists, each with a hold. | [A hold deleted the lists](bugs/hold-deletes-remote-list-of-other-archive.md) of the other archive's remote mirror list. It also holds a disabled archive of the same identity, which the guide omitted. |
 | Plain packages of both archives with `Dl-Limit`, one queue, either peer unusable, a withdrawal, `apt disable --name` and a deleted binary. | dpkg always got the plain or the published file, and no withdrawn one of an enabled archive. |
 | A prefetch of installed packages by both peers. | Each stored only the upgrades of its own archive. |
 | Nine unusual names, `leave` twice, and concurrent runs of `join`. | [Those runs shared a port, and two names shared a marker](bugs/concurrent-joins-share-port.md). |

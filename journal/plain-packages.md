@@ -25,10 +25,27 @@ Its earlier output is not its cache, because the origin can write into the archi
 An `fsync` of the plain form would write four times the package's size while apt waits. The peer instead commits the delta, which it
 does anyway, and protects it. That fails once dpkg has replaced the base, so the method also [keeps a link](bugs/interrupted-dpkg-loses-plain-package.md).
 
-`apt-get --no-download` after a stopped installation has no fix. apt deletes a cached file of another size before it starts any method, and
-with that option it starts none. No hook runs when apt is killed, so nothing could compress the files in time. A repetition without the option needs no network.
-
 A prefetch would resume right after the delivery, lose its base to dpkg, and download the whole package. It now waits for dpkg.
+
+## `--no-download` after a stopped installation
+
+This stays a known issue. It fails with apt's own error and loses nothing, and a repetition without the option needs no network.
+
+In apt's source (3.1.12), the constructor of `pkgAcqArchive` accepts a cached file if `stat` returns the published size, and deletes it otherwise.
+With the option, `InstallPackages` then empties the download queue, so no method gets a request. Only `APT::Install::Pre-Invoke` and a JSON hook
+run earlier, and neither can change apt's settings. So the cache must have a file of the published size: the published file, or a placeholder.
+
+| Option | Result, with apt 2.6 and 3.0 |
+|---|---|
+| The method declares `Local-Only`, so that apt counts no file as missing | apt empties the queue all the same: `Internal Error, Pathname to install is not absolute`. |
+| That hook writes a placeholder of the published size, and `DPkg::Pre-Invoke` restores the plain form | The installation succeeds. But after a declined prompt, `--download-only` reports `Download complete` for files of zeros. Every program that uses libapt makes the same check of the size. |
+| The placeholder is a link into `/proc/PID`, which is valid only while that apt runs | The dangling link makes `apt-get autoclean` exit 100 with `Unable to stat`. |
+| A watcher or a JSON hook removes the placeholder | Not built. It shortens the interval, but a kill or a power loss still leaves one of those two states. |
+| That hook gets the published file from the peer | Not built. A plain rebuild fetches no hints, so this downloads, which the option forbids, and fails offline. |
+| Fetch the hints with every plain package | Not built. Every machine would pay those bytes in each storm, and a base that dpkg has replaced would still make it fail. |
+
+A placeholder turns a clear error into a wrong file that apt reports as complete. It also lets a hook deliver the plain form,
+which only the method may do, after it has hashed the bytes against the list of the package's own repository.
 
 ## Segments
 
