@@ -128,7 +128,9 @@ func (c Configuration) findSourceArchive(repositoryURI string, readMirrorList Mi
 
 // MatchOtherLists returns a function that reports whether a name in apt's lists directory belongs to another archive
 // than the selected one. If there is such an archive, its first call asks apt for the sources.
-func (c Configuration) MatchOtherLists(ctx context.Context, readMirrorList MirrorListReader) func(listName string) bool {
+func (c Configuration) MatchOtherLists(
+	ctx context.Context, readMirrorList MirrorListReader,
+) func(listName string) bool {
 	mapPrefixes := sync.OnceValue(func() map[string]bool {
 		if len(c.listOtherArchives()) == 0 {
 			return nil

@@ -66,7 +66,8 @@ func TestRemoteMirrorListBelongsToTheOnlyArchiveAmongItsEntries(t *testing.T) {
 		"":                                                         NoArchive,
 	} {
 		readMirrorList := func(string) ([]Mirror, error) { return ParseMirrorList(content), nil }
-		if actual := configuration.findSourceArchive("mirror+http://c.example/list/", readMirrorList); actual != expected {
+		actual := configuration.findSourceArchive("mirror+http://c.example/list/", readMirrorList)
+		if actual != expected {
 			t.Errorf("list %q: expected archive %q, actual %q", content, expected, actual)
 		}
 	}
