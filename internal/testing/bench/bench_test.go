@@ -41,28 +41,42 @@ func TestEveryScenarioHasAPlayableTrace(t *testing.T) {
 	}
 }
 
+func newSmallConfig() workload.StormConfig {
+	config := workload.NewStormConfig(1, 6)
+	config.Archive = workload.NewArchiveConfig(1, 100, 5e6)
+	config.HistoryGenerationCount = 3
+	config.StartWindow = time.Second
+	config.RoundTrips = workload.RoundTripRange{}
+	return config
+}
+
+func generateSmallDay() *workload.Trace {
+	config := newSmallConfig()
+	config.Servers.MirrorSyncDelay = time.Second
+	return workload.GenerateOrdinaryDay(config, 2, 3*time.Second)
+}
+
 func runSmallTrace(t *testing.T, options Options) (*workload.Trace, *Report) {
+	t.Helper()
+	trace := workload.GenerateStorm(newSmallConfig())
+	if options.System == Pkgswarm {
+		trace = generateSmallDay()
+		// Real apt downloads the newest version, so its files must not depend on when the second publish ends.
+		aptUpgrade := &trace.Upgrades[0]
+		aptUpgrade.Files = slices.DeleteFunc(aptUpgrade.Files, func(file workload.File) bool {
+			return file != trace.Archive.FileAt(file.PackageIndex, trace.Archive.GenerationCount())
+		})
+	}
+	return trace, playTrace(t, trace, options)
+}
+
+func playTrace(t *testing.T, trace *workload.Trace, options Options) *Report {
 	t.Helper()
 	_, nftError := exec.LookPath("nft")
 	_, nginxError := exec.LookPath("nginx")
 	if err := errors.Join(testbed.CheckNamespaceSupport(), nftError, nginxError,
 		exec.Command(pythonPath, "-c", "import libtorrent").Run()); err != nil {
 		t.Skip(err)
-	}
-	config := workload.NewStormConfig(1, 6)
-	config.Archive = workload.NewArchiveConfig(1, 100, 5e6)
-	config.HistoryGenerationCount = 3
-	config.StartWindow = time.Second
-	config.RoundTrips = workload.RoundTripRange{}
-	trace := workload.GenerateStorm(config)
-	if options.System == Pkgswarm {
-		config.Servers.MirrorSyncDelay = time.Second
-		trace = workload.GenerateOrdinaryDay(config, 2, 3*time.Second)
-		// Real apt downloads the newest version, so its files must not depend on when the second publish ends.
-		aptUpgrade := &trace.Upgrades[0]
-		aptUpgrade.Files = slices.DeleteFunc(aptUpgrade.Files, func(file workload.File) bool {
-			return file != trace.Archive.FileAt(file.PackageIndex, trace.Archive.GenerationCount())
-		})
 	}
 	options.Directory, options.IdleTime, options.Logger = t.TempDir(), 0, slog.New(slog.DiscardHandler)
 	report, err := Run(t.Context(), trace, options)
@@ -75,7 +89,7 @@ func runSmallTrace(t *testing.T, options Options) (*workload.Trace, *Report) {
 	if err := report.WriteFiles(t.TempDir()); err != nil {
 		t.Error(err)
 	}
-	return trace, report
+	return report
 }
 
 func TestEverySystemDeliversATraceAndIsCounted(t *testing.T) {
@@ -105,5 +119,22 @@ func TestFailedUpgradeCountsAsInfiniteWait(t *testing.T) {
 	_, report := runSmallTrace(t, options)
 	if report.RequireAtMost("p99 seconds", report.P99(), 60); !math.IsInf(report.P99(), 1) || report.HasPassed() {
 		t.Errorf("expected an infinite p99 and a failed criterion, actual:\n%s", report.FormatTables())
+	}
+}
+
+func TestMirrorsAloneServeFilesThatALaterPublishRetires(t *testing.T) {
+	trace, options := generateSmallDay(), NewOptions()
+	options.System = Nginx
+	first, second := trace.Publishes[0].Generation, trace.Publishes[1].Generation
+	replacement := trace.Archive.ListChangedFiles(trace.Archive.ListPackageIndexes(), first, second)[0]
+	retiredFile := trace.Archive.FileAt(replacement.PackageIndex, first)
+	trace.Upgrades[0].Generation, trace.Upgrades[0].Files = first, []workload.File{retiredFile}
+	trace.Upgrades[1].Generation, trace.Upgrades[1].Files = second, []workload.File{replacement}
+	trace.Upgrades[0].Start, trace.Upgrades[1].Start, trace.Upgrades = 0, 0, trace.Upgrades[:2]
+	report := playTrace(t, trace, options)
+	if syncTime := trace.FindMirrorSyncTime(second).Seconds(); report.Groups[0].FailureCount > 0 ||
+		report.listWaits()[1] < syncTime {
+		t.Errorf("expected no failure, and a wait of at least %g s for generation %d, actual:\n%s",
+			syncTime, second, report.FormatTables())
 	}
 }

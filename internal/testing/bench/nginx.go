@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
@@ -20,14 +22,16 @@ type nginxSystem struct {
 	// clients is indexed by machine. aptRoots holds the machines that run real apt.
 	clients  []*testbed.Client
 	aptRoots map[int]*testbed.AptRoot
-	// synchronized is closed when the mirrors have the timed generation. Upgrades wait for it.
-	synchronized chan struct{}
+	// synchronized has a channel for each timed generation, which is closed when the mirrors would get it.
+	synchronized map[int]chan struct{}
+	// synchronizedCount is the number of closed channels.
+	synchronizedCount atomic.Int64
 }
 
 func (s *nginxSystem) prepareNodes(ctx context.Context) error {
-	s.synchronized = make(chan struct{})
-	if len(s.trace.Publishes) == 0 {
-		close(s.synchronized)
+	s.synchronized = map[int]chan struct{}{}
+	for _, publish := range s.trace.Publishes {
+		s.synchronized[publish.Generation] = make(chan struct{})
 	}
 	addresses, err := s.startServers(ctx)
 	if err != nil {
@@ -46,9 +50,26 @@ func (s *nginxSystem) prepareNodes(ctx context.Context) error {
 	return err
 }
 
+// fillMirrors gives the mirrors the indexes of the final generation, and the packages of every timed one.
+func (s *nginxSystem) fillMirrors() (err error) {
+	// Excluding the paths that the archive has deleted keeps them on the mirrors.
+	isInArchive := func(relativePath string) bool {
+		_, err := os.Stat(filepath.Join(s.cluster.ArchiveDirectory, relativePath))
+		return err == nil
+	}
+	finalGeneration := s.computeFinalGeneration()
+	firstGeneration := min(s.trace.HistoryGenerationCount+1, finalGeneration)
+	for generation := firstGeneration; generation <= finalGeneration && err == nil; generation++ {
+		err = s.publisher.WriteGeneration(generation)
+		for _, mirror := range s.cluster.Mirrors {
+			err = errors.Join(err, mirror.SyncPaths(isInArchive))
+		}
+	}
+	return err
+}
+
 func (s *nginxSystem) startServers(ctx context.Context) (addresses []string, err error) {
-	err = errors.Join(s.publisher.WriteGeneration(s.computeFinalGeneration()), s.cluster.SyncMirrors(ctx))
-	if err != nil {
+	if err := s.fillMirrors(); err != nil {
 		return nil, err
 	}
 	if origin := s.cluster.Origin; len(s.cluster.Mirrors) == 0 {
@@ -75,10 +96,12 @@ func (s *nginxSystem) addAptRoot(ctx context.Context, machineIndex int) error {
 }
 
 func (s *nginxSystem) runUpgrade(ctx context.Context, upgrade workload.Upgrade, result *UpgradeResult) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-s.synchronized:
+	if synchronized, isTimed := s.synchronized[upgrade.Generation]; isTimed {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-synchronized:
+		}
 	}
 	root := s.aptRoots[upgrade.MachineIndex]
 	result.UsesApt = root != nil
@@ -144,7 +167,7 @@ func discardResponse(ctx context.Context, transport *http.Transport, url string,
 }
 
 func (s *nginxSystem) syncMirrors(context.Context, string) error {
-	close(s.synchronized)
+	close(s.synchronized[s.trace.Publishes[s.synchronizedCount.Add(1)-1].Generation])
 	return nil
 }
 

@@ -89,8 +89,15 @@ func (r *run) selectSystem() error {
 		return fmt.Errorf("unknown system %q", r.options.System)
 	}
 	hasFaults := r.options.InjectFaults || r.options.DestroyOrigin || r.options.HasTrackerOutage
-	if r.swarm == nil && (len(r.trace.Publishes) > 1 || r.trace.HasPrefetch || hasFaults) {
-		return fmt.Errorf("system %s supports only one publish, without prefetch or faults", r.options.System)
+	if r.swarm == nil && (r.trace.HasPrefetch || hasFaults) {
+		return fmt.Errorf("system %s supports neither prefetch nor faults", r.options.System)
+	}
+	if len(r.trace.Publishes) > 1 && r.options.System == Libtorrent {
+		return fmt.Errorf("system libtorrent supports 1 publish, the trace has %d", len(r.trace.Publishes))
+	}
+	// The mirrors of system nginx have only the final indexes, which real apt would follow too early.
+	if len(r.trace.Publishes) > 1 && r.options.System == Nginx && r.options.AptCount > 0 {
+		return fmt.Errorf("system nginx supports real apt with 1 publish, the trace has %d", len(r.trace.Publishes))
 	}
 	if r.options.System == Libtorrent && r.trace.Upgrades[0].Generation == 0 {
 		return errors.New("system libtorrent supports only upgrades that refresh their indexes")
