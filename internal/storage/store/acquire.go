@@ -267,8 +267,12 @@ func (s *Store) releaseEntry(released *entry, isUse bool) {
 		return
 	}
 	s.hashLocks[contentHash] = make(chan struct{})
+	s.suspendingBytes += released.blob.Size
 	s.mutex.Unlock()
 	defer s.unlockHash(contentHash)
 	_ = s.unmarkRelayed(contentHash) // The next Acquire repeats it.
 	released.suspendPartialFile()
+	s.mutex.Lock()
+	s.suspendingBytes -= released.blob.Size
+	s.mutex.Unlock()
 }

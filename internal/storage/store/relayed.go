@@ -36,9 +36,11 @@ func (s *Store) isRelayed(contentHash index.Hash) bool {
 
 // SumRelayedAndPartialBytes returns the total size of the relayed blobs that are complete or acquired, and the
 // disk usage of all idle partial files. Those have no relay mark, so each may be from an abandoned relay.
+// A partial file counts with its blob's size until its release has flushed it.
 func (s *Store) SumRelayedAndPartialBytes() (byteCount int64) {
 	var idleHashes []index.Hash
 	s.mutex.Lock()
+	byteCount = s.suspendingBytes
 	for _, partial := range s.idlePartials {
 		byteCount += partial.diskUsage
 	}

@@ -3,7 +3,9 @@ package store
 import (
 	"errors"
 	"os"
+	"runtime"
 	"slices"
+	"sync"
 	"testing"
 
 	"pkgswarm/internal/format/index"
@@ -105,4 +107,22 @@ func TestAbandonedRelayIsCountedBeforeAndAfterARestart(t *testing.T) {
 	requireCounted("restart", s)
 	testcheck.RequireNoError(t, downloadBlob(s, blob))
 	requireEqual(t, "bytes after a client's download", s.SumRelayedAndPartialBytes(), 0)
+}
+
+func TestAbandonedRelayIsCountedWhileItsReleaseWaitsForTheDisk(t *testing.T) {
+	blob, s := generateBlob(1, 4*index.MinPieceSize), openStore(t, t.TempDir(), Options{})
+	file, err := s.AcquireForRelay(blob.Blob)
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, writePieces(file, blob, 2))
+	var release sync.WaitGroup
+	file.entry.flushMutex.Lock()
+	release.Go(file.Release)
+	for s.isRelayed(blob.SHA256) {
+		runtime.Gosched()
+	}
+	actual := s.SumRelayedAndPartialBytes()
+	file.entry.flushMutex.Unlock()
+	release.Wait()
+	requireEqual(t, "bytes during the flush", actual, blob.Size)
+	requireEqual(t, "bytes after the flush", s.SumRelayedAndPartialBytes(), s.idlePartials[blob.SHA256].diskUsage)
 }

@@ -142,6 +142,8 @@ type Store struct {
 	commitQueue  []*commitRequest
 	isCommitting bool
 	isClosed     bool
+	// suspendingBytes is the total size of the incomplete blobs that are between entries and idlePartials.
+	suspendingBytes int64
 
 	// relayMarkerMutex orders the changes of marker files. It is locked before mutex.
 	relayMarkerMutex sync.Mutex
