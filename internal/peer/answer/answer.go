@@ -37,6 +37,7 @@ type Heads interface {
 	WaitForFirstAnswer(ctx context.Context)
 	IsBrieflyInterrupted() bool
 	AreMirrorsUnreachable() bool
+	ProbeMirrors(ctx context.Context)
 }
 
 // Exchange is the part of [exchange.Exchange] that an [Archive] uses.

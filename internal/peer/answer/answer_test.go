@@ -23,12 +23,15 @@ type fakeParts struct {
 	Exchange
 	confirmError                 error
 	areMirrorsUnreachable        bool
+	hasRecoveredMirror           bool
 	byteCount, byteStep, maxRate int64
 }
 
 func (f *fakeParts) Confirm(context.Context) error { return f.confirmError }
 func (f *fakeParts) AreMirrorsUnreachable() bool   { return f.areMirrorsUnreachable }
 func (f *fakeParts) SetMaxDownloadRate(rate int64) { f.maxRate = rate }
+
+func (f *fakeParts) ProbeMirrors(context.Context) { f.areMirrorsUnreachable = !f.hasRecoveredMirror }
 
 func (f *fakeParts) ReceivedBytes() int64 {
 	f.byteCount += f.byteStep
@@ -41,7 +44,8 @@ func TestSourceCheckFailsOnlyWithoutData(t *testing.T) {
 			{}:                               nil,
 			{confirmError: context.Canceled}: gateway.ErrOffline,
 			{areMirrorsUnreachable: true}:    gateway.ErrNoMirror,
-			{confirmError: context.Canceled, byteStep: 1}: nil,
+			{confirmError: context.Canceled, byteStep: 1}:           nil,
+			{areMirrorsUnreachable: true, hasRecoveredMirror: true}: nil,
 		} {
 			archive := NewArchive(Config{Heads: parts, Exchange: parts})
 			if err := archive.checkSources(t.Context(), time.Second); !errors.Is(err, expected) {

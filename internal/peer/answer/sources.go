@@ -94,14 +94,19 @@ func (a *Archive) checkSources(requestContext context.Context, timeout time.Dura
 	return failure
 }
 
-// queryServers returns nil if a server answers before the deadline of ctx. Concurrent calls
-// with the same timeout share one query, because apt requests up to 1,000 files at once.
+// queryServers returns nil if a server answers before the deadline of ctx, and probes unreachable mirrors again.
+// Concurrent calls with the same timeout share one query, because apt requests up to 1,000 files at once.
 func (a *Archive) queryServers(ctx context.Context, timeout time.Duration) error {
 	_, err, _ := a.serverQueries.Do(timeout.String(), func() (any, error) {
 		deadline, _ := ctx.Deadline()
 		sharedContext, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
 		defer cancel()
-		return nil, a.Heads.Confirm(sharedContext)
+		err := a.Heads.Confirm(sharedContext)
+		if err == nil && a.Heads.AreMirrorsUnreachable() {
+			// A tracker confirms without a request to a mirror, so the last one may be minutes old.
+			a.Heads.ProbeMirrors(sharedContext)
+		}
+		return nil, err
 	})
 	return err
 }

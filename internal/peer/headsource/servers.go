@@ -34,6 +34,18 @@ func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfir
 	s.hasServerContact.Store(query.hasServerAnswer.Load())
 }
 
+// ProbeMirrors asks a sample of the mirrors for their state. The first valid one clears AreMirrorsUnreachable.
+func (s *Source) ProbeMirrors(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.config.FetchStates(ctx, SampleItems(s.config.States.Roster().Mirrors, polledServerCount), func(encoded []byte) {
+		if s.Receive(encoded) == nil {
+			s.SetMirrorsReachable(true)
+			cancel()
+		}
+	})
+}
+
 // serverQuery is the state of one call of queryServers.
 type serverQuery struct {
 	*Source

@@ -405,3 +405,18 @@ func TestSourceIsNotCurrentAfterASuspensionUntilASourceAnswers(t *testing.T) {
 		requireCurrent("the answer of a tracker", true)
 	})
 }
+
+func TestProbeClearsUnreachableMirrorsOnlyAfterAnAnswer(t *testing.T) {
+	for mirrorGeneration, expected := range map[int]bool{refusing: true, hanging: true, 1: false, 2: false} {
+		testcheck.RunInBubble(t, func(t *testing.T) {
+			f := startSource(t, network{nil, 2, refusing})
+			f.network.Store(&network{nil, 2, mirrorGeneration})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			f.ProbeMirrors(ctx)
+			if actual := f.AreMirrorsUnreachable(); actual != expected {
+				t.Errorf("mirror generation %d: expected unreachable %t, actual %t", mirrorGeneration, expected, actual)
+			}
+		})
+	}
+}
