@@ -52,6 +52,9 @@ func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerReq
 	if hasExcludedServer && request.FromOrigin {
 		e.scheduler.RequireOriginSession(request)
 	}
+	if errors.Is(err, mirror.ErrDenied) {
+		e.scheduler.HandleServerDenial(request)
+	}
 	switch {
 	case err == nil:
 		e.scheduler.HandleServerResult(request, scheduler.ServerDelivered)

@@ -40,6 +40,7 @@ type fetch struct {
 	hasTransientFailure bool
 	hasBusyServer       bool
 	hasPendingServer    bool
+	hasDenial           bool
 	hasPlainHTTPServer  bool
 }
 
@@ -186,7 +187,9 @@ func (f *fetch) addFailure(target *server, err error) {
 	f.hasPendingServer = f.hasPendingServer || isFilePending(err)
 	f.hasTransientFailure = f.hasTransientFailure || !isAbsence(err) && !isFilePending(err) || isBlocked
 	f.hasPlainHTTPServer = f.hasPlainHTTPServer || errors.Is(err, errPlainHTTP)
-	f.hasBusyServer = f.hasBusyServer || isBusyStatus(err) || errors.Is(err, ErrBusy)
+	f.hasBusyServer = f.hasBusyServer || isBusyStatus(err) && !isFilePending(err) || errors.Is(err, ErrBusy)
+	isDenial := isFilePending(err) || errors.Is(err, ErrNotFound) && !isBlocked && !errors.Is(err, errPlainHTTP)
+	f.hasDenial = f.hasDenial || isDenial && f.Source == ContentServers
 }
 
 // describeFailures returns the error of a fetch for which every server has failed.
@@ -198,6 +201,9 @@ func (f *fetch) describeFailures() error {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrNotFound)
 	} else if f.hasBusyServer {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrBusy)
+	}
+	if f.hasDenial && f.hasTransientFailure {
+		err = fmt.Errorf("%w: %w", err, ErrDenied)
 	}
 	if f.hasPlainHTTPServer {
 		err = fmt.Errorf("%w: %w", err, ErrTLSRequired)

@@ -1,10 +1,12 @@
 package mirror
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/transfer/mirror/mirrortest"
 )
 
 func TestPendingFileDoesNotDelayOtherFiles(t *testing.T) {
@@ -24,4 +26,32 @@ func TestPendingFileDoesNotDelayOtherFiles(t *testing.T) {
 			int64(f.pool.listServers(ContentServers)[0].window.limit), maxServerTransferCount)
 		checkError(t, stored.fetchAll(ContentServers), nil)
 	})
+}
+
+func TestDenialBesideAFailingContentServerIsNotBusy(t *testing.T) {
+	type result struct{ isDenied, isBusy bool }
+	for _, test := range []struct {
+		statusCode int
+		isPending  bool
+		expected   result
+	}{
+		{http.StatusServiceUnavailable, true, result{isDenied: true}},
+		{http.StatusNotFound, false, result{isDenied: true}},
+		{http.StatusServiceUnavailable, false, result{isBusy: true}},
+		{http.StatusForbidden, false, result{}},
+	} {
+		runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+			answering := f.startServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				if test.isPending {
+					w.Header().Set(index.PendingHeader, "1")
+				}
+				w.WriteHeader(test.statusCode)
+			}))
+			f.pool.SetServers(nil, []string{answering.url, f.startServer(mirrortest.HangBeforeHeaders(f)).url})
+			err := f.publishBlob(100).fetchAll(ContentServers)
+			if actual := (result{errors.Is(err, ErrDenied), errors.Is(err, ErrBusy)}); actual != test.expected {
+				t.Errorf("%+v: actual %+v, from error %v", test, actual, err)
+			}
+		})
+	}
 }

@@ -19,6 +19,8 @@ var (
 	ErrBusy = errors.New("server is busy")
 	// ErrPending wraps ErrBusy. It replaces that if every server lacks the content, and one may still get it.
 	ErrPending = fmt.Errorf("%w restoring the content", ErrBusy)
+	// ErrDenied accompanies ErrUnavailable if one content server lacks the content, and another fails or is busy.
+	ErrDenied = errors.New("a content server lacks it")
 	// ErrTLSRequired accompanies ErrUnavailable if [Request.RequiresTLS] excluded a server, which may have the content.
 	ErrTLSRequired = errors.New("a server without https was not asked")
 	// ErrInterrupted reports a request with [Request.IsInterruptible] that ended after some of its pieces.

@@ -109,6 +109,7 @@ func (s *Scheduler) moveDownloads(from *contentServer) {
 // handleMissingKey follows the answer of c that it lacks the blob of d. Another server may still have it.
 func (s *Scheduler) handleMissingKey(c *contentServer, d *download) {
 	f := &d.servers
+	f.isDenied = true
 	if !slices.Contains(f.lackingServers, c) {
 		f.lackingServers = append(f.lackingServers, c)
 	}

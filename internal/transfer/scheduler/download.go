@@ -65,6 +65,7 @@ type download struct {
 	// offeredPieces holds the pieces that peers have offered, unless isOfferedWhole is set.
 	offeredPieces  bitset.BitSet
 	isOfferedWhole bool
+	lastOfferer    *neighbor
 	// needsReset is set if sources exclude a piece that is no longer in flight.
 	needsReset bool
 	// hasLostInbound is set once a piece that was accepted from a neighbor has not arrived.
@@ -271,7 +272,7 @@ func (s *Scheduler) recordPiece(d *download, pieceIndex int) int {
 	s.countDownload(d, -1)
 	size := d.markStored(pieceIndex)
 	s.countDownload(d, 1)
-	d.lastPieceAt = s.now
+	d.lastPieceAt, d.servers.isDenied, d.servers.lostSince = s.now, false, 0
 	if d.hasClient() {
 		s.spare.schedule.receivedBytes += int64(size)
 	}
@@ -315,6 +316,7 @@ func (s *Scheduler) maintainDownloads() {
 		s.reportStarvation(d)
 		s.maintainLocality(d)
 		s.bypassSlowPeers(d)
+		s.detectLostBlob(d)
 		s.maintainOriginSession(d)
 		if d.needsReset {
 			d.needsReset = false
