@@ -20,6 +20,9 @@ const (
 	maxBudget      = 1 << 36
 	// maxPeerCredit limits what one connection's claims add to the budget in one generation.
 	maxPeerCredit = 256 << 20
+	// A supplement precedes spare grants, so it may overdraw the signed mirror rates by maxOverdraftTime.
+	// Concurrent spare grants of up to five trackers overdraw them by no more.
+	maxOverdraftTime = 4 * spareBurstTime
 )
 
 // supplementBudget is the decaying token bucket of supplementary leases. Trackers send
@@ -117,7 +120,10 @@ func (t *Table) takeSupplement(request discovery.FileRequest) bool {
 		return false
 	}
 	change := BudgetChange{Bytes: -size}
-	if t.sumMirrorRates() > 0 {
+	if rate := t.sumMirrorRates(); rate > 0 {
+		if t.readSpareTokens() < -float64(rate)*maxOverdraftTime.Seconds() {
+			return false
+		}
 		change.SpareBytes = size
 	}
 	t.shareBudgetChange(change)

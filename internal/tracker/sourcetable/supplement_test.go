@@ -84,3 +84,14 @@ func TestRequestsForUnpublishedKeysDoNotChangeTheBudget(t *testing.T) {
 	c.advanceTime(MaintenanceInterval)
 	expectBetween(t, "MiB", 50, 52, c.drainBudget(1, 2, 100))
 }
+
+func TestSupplementsKeepTheSignedMirrorRates(t *testing.T) {
+	runOnClusters(t, func(t *testing.T, c *cluster, key index.BlobKey) {
+		c.creditFile(key)
+		for _, table := range c.tables {
+			table.SetPublished(Published{MirrorRates: []int64{2 << 20}})
+		}
+		// The requests take 2 s. The overdraft adds 4 MiB, and the burst and the last supplement up to 1 MiB each.
+		expectBetween(t, "MiB in 2 s at 2 MiB/s", 8, 10, c.drainBudget(key, 2, 100))
+	})
+}
