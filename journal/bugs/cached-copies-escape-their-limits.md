@@ -12,3 +12,5 @@
 - **Abandoned copies:** Their partial files lose the relay mark, and did not count either. The limit now counts every idle partial file, which
   needs no marker and holds after a crash. A client's interrupted download therefore reduces the space for cached copies. Deleting them instead would
   lose the pieces that a client had left before the relay. Test: `TestAbandonedRelayIsCountedBeforeAndAfterARestart`.
+- **During the release:** A file was in no total while its release flushed it. It now counts with its full size until it is an idle partial file.
+  Test: `TestAbandonedRelayIsCountedWhileItsReleaseWaitsForTheDisk`.

@@ -8,3 +8,4 @@
 - **The same while the origin restores the file:** Its 503 counted as a busy server's, so any piece extended the timeout of 20 s, and the recorder saw
   waits of 60 to 83 s (seeds 9461 and 9462, not repeated after the fix). If the mirrors lack the file too, only pieces from the origin, or from peers while it
   may have a holder, now extend it. Tests: `recovery/other-download-does-not-delay-lost-file.py`, `TestOtherDownloadsExtendTheTimeoutOnlyIfASourceMayHaveTheBlob`.
+- **That fix was partial:** [one failing content server](failing-server-delays-lost-file.md) still removed the bound.
