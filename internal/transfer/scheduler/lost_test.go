@@ -85,7 +85,9 @@ func TestOtherDownloadsDelayTheFailureOnlyOfABlobThatMayBeQueued(t *testing.T) {
 			c.reply.LeaseBytes, c.expectedLimit = 0, sourcelessTimeout+limit
 		},
 
-		"no denial":         func(c *lostBlobCase) { c.deniesOverHTTP, c.deniesInSession, c.expectedLimit = false, false, 0 },
+		"no denial": func(c *lostBlobCase) {
+			c.deniesOverHTTP, c.deniesInSession, c.expectedLimit = false, false, 0
+		},
 		"queued in session": func(c *lostBlobCase) { c.deniesInSession, c.expectedLimit = false, 0 },
 		"holder":            func(c *lostBlobCase) { c.reply.HolderCount, c.expectedLimit = 1, 0 },
 		"offerer":           func(c *lostBlobCase) { c.hasOfferer, c.expectedLimit = true, 0 },
@@ -101,7 +103,7 @@ func TestOtherDownloadsDelayTheFailureOnlyOfABlobThatMayBeQueued(t *testing.T) {
 		change(&test)
 		actual := test.measureFailureTime()
 		if actual > test.expectedLimit || (test.expectedLimit > 0 && actual < unreachableTimeout) {
-			t.Errorf("%s: expected a failure time of at most %v (0 is none), actual %v", name, test.expectedLimit, actual)
+			t.Errorf("%s: expected a failure within %v (0 is none), actual %v", name, test.expectedLimit, actual)
 		}
 	}
 }
