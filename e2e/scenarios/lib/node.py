@@ -1,5 +1,6 @@
 """One pkgswarm daemon, driven only through the documented command line and HTTP."""
 
+import contextlib
 import itertools
 import json
 import os
@@ -9,7 +10,7 @@ import subprocess
 import tomllib
 from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self
+from typing import Any, Protocol, Self
 
 from lib.archive import compute_hash
 from lib.check import wait_until
@@ -17,10 +18,19 @@ from lib.httpclient import HTTP_CLIENT, fetch_url, request_url
 from lib.network import allocate_address, split_address
 from lib.process import CommandResult, format_output, run_command
 
-if TYPE_CHECKING:
-    from lib.cluster import Cluster
-
 GROUP_IDS = itertools.count(3000)
+
+
+class NodeOwner(Protocol):
+    """The part of a Cluster that its nodes use."""
+
+    directory: Path
+    binary_path: Path | str
+    command_timeout_s: float
+    nodes: list["Node"]
+    exit_stack: contextlib.ExitStack
+
+    def list_peer_arguments(self, gateway_address: str) -> list[object]: ...
 
 
 class Node:
@@ -30,7 +40,7 @@ class Node:
     group_id: int | None = None
     process: subprocess.Popen[bytes]
 
-    def __init__(self, cluster: "Cluster", name: str, role: str, address: str, *arguments: object,
+    def __init__(self, cluster: NodeOwner, name: str, role: str, address: str, *arguments: object,
                  binary_path: Path | str | None = None) -> None:
         self.cluster, self.name, self.role, self.address, self.arguments = cluster, name, role, address, arguments
         self.binary_path, self.gateway_address = binary_path or cluster.binary_path, ""
@@ -164,7 +174,7 @@ class Node:
 class FirewalledPeer(Node):
     """Spawns a peer without deltas. It has its own group ID, by which nftables selects its connections."""
 
-    def __init__(self, cluster: "Cluster", name: str, *arguments: object, blocked_ports: Iterable[int] = ()) -> None:
+    def __init__(self, cluster: NodeOwner, name: str, *arguments: object, blocked_ports: Iterable[int] = ()) -> None:
         address, gateway_address = allocate_address(), allocate_address()
         super().__init__(cluster, name, "peer", address, *cluster.list_peer_arguments(gateway_address), "--deltas", "off", *arguments)
         self.group_id, self.gateway_address = next(GROUP_IDS), gateway_address
