@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -13,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/peer"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
@@ -106,6 +109,7 @@ func (r *run) publishProbeFiles(ctx context.Context, machines []*machine, size i
 	content := make([]byte, size)
 	for _, m := range machines {
 		rand.Read(content)
+		m.probeHash = sha256.Sum256(content)
 		m.probePath = fmt.Sprintf("%s/%d", probeDirectory, r.nameCount.Add(1))
 		err = errors.Join(err, os.WriteFile(filepath.Join(r.publisher.Directory, m.probePath), content, 0o644))
 	}
@@ -166,7 +170,12 @@ func (r *run) probeUploads(ctx context.Context, machines []*machine) error {
 	r.mirrorsLackProbes.Store(true)
 	defer r.mirrorsLackProbes.Store(false)
 	return r.applyFault(ctx, r.schedule.newSustainedFault(findKind("origin/partition")), func() error {
-		runUploads := func() error { return runOnGroup(ctx, machines, (*machine).probeUpload) }
+		runUploads := func() error {
+			if err := r.deleteRelayedProbes(ctx, machines); err != nil {
+				return err
+			}
+			return runOnGroup(ctx, machines, (*machine).probeUpload)
+		}
 		if r.schedule.RosterReplicaCount == 0 {
 			return runUploads()
 		}
@@ -174,11 +183,36 @@ func (r *run) probeUploads(ctx context.Context, machines []*machine) error {
 	})
 }
 
+// deleteRelayedProbes leaves each probe file with one source, although a neighbor may have relayed or cached it.
+// The partial file of an ended relay remains, and is not served.
+func (r *run) deleteRelayedProbes(ctx context.Context, sources []*machine) error {
+	return testbed.WaitUntil(ctx, recoveryTimeout, func(ctx context.Context) (err error) {
+		for _, m := range r.machines {
+			if m.storesProbe("partial", sources...) {
+				err = errors.Join(err, m.waitUntilIdle(ctx))
+			}
+			if m.storesProbe("blobs", sources...) {
+				err = errors.Join(err, fmt.Errorf("%s: expected no probe file of another peer", m.node().Name),
+					m.callMethod(ctx, peer.CleanMethod, control.Empty{}))
+			}
+		}
+		return err
+	})
+}
+
+// storesProbe reports whether that directory of m's store has the probe file of another machine among sources.
+func (m *machine) storesProbe(directoryName string, sources ...*machine) bool {
+	return slices.ContainsFunc(sources, func(source *machine) bool {
+		_, err := os.Stat(m.formatPath(fmt.Sprintf("store/%s/%x", directoryName, source.probeHash)))
+		return source != m && err == nil
+	})
+}
+
 func (r *run) isHiddenProbe(request *http.Request) bool {
 	return r.mirrorsLackProbes.Load() && strings.HasPrefix(request.URL.Path, "/"+probeDirectory+"/")
 }
 
-// selectReceiver returns the next ordinary peer that can open a session with m.
+// selectReceiver returns the next ordinary peer that can open a session with m, and has no part of its probe file.
 func (m *machine) selectReceiver() *machine {
 	machines := m.run.machines
 	candidates := slices.Concat(machines[slices.Index(machines, m)+1:], machines[1:])
@@ -186,7 +220,7 @@ func (m *machine) selectReceiver() *machine {
 		canDial := !m.dropsInbound && (!m.isInSite() || other.isInSite())
 		// No connect-back is requested from a peer on the same LAN.
 		canRequestConnectBack := !other.dropsInbound && !other.isInSite()
-		return other != m && (canDial || canRequestConnectBack)
+		return other != m && (canDial || canRequestConnectBack) && !other.storesProbe("partial", m)
 	}))]
 }
 

@@ -3,6 +3,7 @@ package faults
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -35,6 +36,7 @@ type machine struct {
 
 	// The other fields belong to the liveness probes.
 	probePath                               string
+	probeHash                               [sha256.Size]byte
 	uploadRate, expectedUploadRate          workload.Rate
 	serverFetchDuration, uploadRampDuration time.Duration
 }

@@ -47,9 +47,15 @@ func rebuildOrigin(ctx context.Context, r *run, fault Fault) (revertFaultFunc, e
 	return injectOnEach(func(ctx context.Context, d *daemon, random *rand.Rand) (revertFaultFunc, error) {
 		stolenFlag := drawItem(random, []string{"--stolen=false", "--stolen"})
 		rotateKey := func(ctx context.Context) error {
-			_, err := d.node().
-				RunCommand(ctx, "rotate-key", stolenFlag, "--root-key", r.formatInitPath("root.key"), "--origin",
-					"http://"+d.node().Address)
+			arguments := []string{
+				"rotate-key", stolenFlag, "--root-key", r.formatInitPath("root.key"),
+				"--origin", "http://" + d.node().Address,
+			}
+			_, err := d.node().RunCommand(ctx, arguments...)
+			// swarm.toml lists no replicas, so the operator must confirm them after a theft.
+			if err != nil && r.schedule.RosterReplicaCount > 0 && strings.Contains(err.Error(), "--accept-roster") {
+				_, err = d.node().RunCommand(ctx, append(arguments, "--accept-roster")...)
+			}
 			return err
 		}
 		return func() error {
