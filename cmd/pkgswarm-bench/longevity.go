@@ -89,11 +89,20 @@ func newArchiveSizeCommand() *cobra.Command {
 
 func newPublishTimeCommand() *cobra.Command {
 	size, replicaCount := longevity.ArchiveSizeConfig{TotalSize: 90e9}, 2
+	baseline := longevity.PublishSubject{Name: "baseline"}
 	command := newLongevityCommand("publish-time",
 		"Compare each publish of a large archive with a copy of its new files",
 		func(ctx context.Context, common longevity.Config) (any, error) {
-			return longevity.MeasurePublishTime(ctx, common, size, replicaCount)
+			subjects := []longevity.PublishSubject{
+				{Name: "candidate", Binary: common.Binary, ReplicaCount: replicaCount},
+			}
+			if baseline.Binary != "" {
+				subjects = append(subjects, baseline)
+			}
+			return longevity.MeasurePublishTime(ctx, common, size, subjects)
 		})
+	command.Flags().StringVar(&baseline.Binary, "baseline", "", "another pkgswarm `FILE`, which publishes alternately")
+	command.Flags().IntVar(&baseline.ReplicaCount, "baseline-replicas", 0, "`COUNT` of the baseline's replicas")
 	command.Flags().IntVar(&replicaCount, "replicas", replicaCount, "`COUNT` of replicas in the roster")
 	addArchiveSizeFlags(command, &size)
 	return command

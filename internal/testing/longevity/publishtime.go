@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"pkgswarm/internal/concurrency/parallel"
@@ -27,33 +28,78 @@ const (
 	maxIdleCPUTime   = 20 * time.Millisecond
 )
 
-// MeasurePublishTime measures each publish, with three trackers, a mirror and replicaCount replicas in the roster.
-// After the first it also times a reference that copies, hashes and syncs the new files on all cores, and a peer's
-// client that refreshes its indexes and downloads the smallest new package.
+// PublishSubject is a binary whose publishes are measured, with ReplicaCount replicas in its roster.
+type PublishSubject struct {
+	// Name identifies the subject in the log and in the result.
+	Name         string
+	Binary       string
+	ReplicaCount int
+}
+
+// publishSwarm is the running swarm of a subject.
+type publishSwarm struct {
+	*swarm
+	name string
+	peer *testbed.Node
+}
+
+// MeasurePublishTime measures each publish of each subject, in its own swarm with three trackers and a mirror.
+// The first publishes run concurrently, and the others alternately. For those it also times a reference that copies,
+// hashes and syncs the new files on all cores. A peer's client refreshes its indexes and downloads the smallest new
+// package.
 func MeasurePublishTime(
-	ctx context.Context, config Config, size ArchiveSizeConfig, replicaCount int,
-) (results []Measurements, err error) {
+	ctx context.Context, config Config, size ArchiveSizeConfig, subjects []PublishSubject,
+) (map[string][]Measurements, error) {
 	archive, err := size.createSparseArchive(config.Seed)
 	if err != nil {
 		return nil, err
 	}
-	cluster := testbed.Config{TrackerCount: 3, MirrorCount: 1, ReplicaCount: replicaCount}
-	err = config.runSwarm(ctx, archive, cluster, func(s *swarm) error {
+	results := map[string][]Measurements{}
+	var resultMutex sync.Mutex
+	err = config.runPublishSwarms(ctx, archive, subjects, func(swarms []publishSwarm) (err error) {
+		concurrencyLimit := parallel.Unlimited
+		for generation := 1; err == nil && generation <= archive.GenerationCount(); generation++ {
+			err = parallel.ForEachLimited(ctx, concurrencyLimit, swarms,
+				func(ctx context.Context, _ int, s publishSwarm) error {
+					result, err := s.measurePublish(ctx, generation, s.peer.NewClient(archive))
+					if err != nil {
+						return fmt.Errorf("%s: %w", s.name, err)
+					}
+					config.Logger.Info("published", "subject", s.name, "generation", generation, "values", result)
+					resultMutex.Lock()
+					defer resultMutex.Unlock()
+					results[s.name] = append(results[s.name], result)
+					return nil
+				})
+			concurrencyLimit = 1
+		}
+		return err
+	})
+	return results, err
+}
+
+// runPublishSwarms is [Config.runSwarm] with one swarm and one peer for each of subjects.
+func (c Config) runPublishSwarms(
+	ctx context.Context, archive *workload.Archive, subjects []PublishSubject, measure func([]publishSwarm) error,
+) error {
+	if len(subjects) == 0 {
+		return measure(nil)
+	}
+	subject, subjectConfig := subjects[0], c
+	subjectConfig.Binary, subjectConfig.Directory = subject.Binary, filepath.Join(c.Directory, subject.Name)
+	if err := os.Mkdir(subjectConfig.Directory, 0o700); err != nil {
+		return err
+	}
+	cluster := testbed.Config{TrackerCount: 3, MirrorCount: 1, ReplicaCount: subject.ReplicaCount}
+	return subjectConfig.runSwarm(ctx, archive, cluster, func(s *swarm) error {
 		peer, err := s.startPeer(ctx)
 		if err != nil {
 			return err
 		}
-		for generation := 1; generation <= archive.GenerationCount(); generation++ {
-			result, err := s.measurePublish(ctx, generation, peer.NewClient(archive))
-			if err != nil {
-				return err
-			}
-			config.Logger.Info("published", "generation", generation, "values", result)
-			results = append(results, result)
-		}
-		return nil
+		return c.runPublishSwarms(ctx, archive, subjects[1:], func(others []publishSwarm) error {
+			return measure(append([]publishSwarm{{s, subject.Name, peer}}, others...))
+		})
 	})
-	return results, err
 }
 
 // measurePublish counts the origin's resources until it is idle, so they include the garbage collection.
@@ -93,6 +139,11 @@ func (s *swarm) measurePublish(ctx context.Context, generation int, client *test
 	result["origin_peak_resident_bytes"] = float64(after.PeakResidentBytes)
 	if generation > 1 {
 		result["origin_read_ratio"] = result["origin_read_bytes"] / result["changed_bytes"]
+	}
+	// A replica that still works would slow down the next publish.
+	for _, replica := range s.Replicas {
+		_, idleErr := waitUntilIdle(ctx, replica)
+		err = errors.Join(err, idleErr)
 	}
 	return result, errors.Join(err, usageErr, readErr)
 }
