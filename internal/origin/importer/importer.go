@@ -54,6 +54,7 @@ type Importer struct {
 // New returns an importer that omits the withdrawn hashes.
 func New(config Config, withdrawn []index.Hash) *Importer {
 	created := &Importer{config: config, batch: config.Store.NewBatch()}
+	created.batch.ExpectsReads = config.OnEarlyCommit != nil // The copies to the replicas read every import.
 	created.loadSnapshot = sync.OnceValue(config.Store.TakeSnapshot)
 	created.SetWithdrawn(withdrawn)
 	return created

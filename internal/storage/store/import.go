@@ -24,7 +24,8 @@ type stagedFile struct {
 	writebackOffset int64
 	blob            index.Blob
 	pieceHashes     []byte
-	checksum        *uint32 // nil for a link
+	checksum        *uint32           // nil for a link
+	pieces          *pieceChecksummer // nil without [Batch.ExpectsReads]
 }
 
 var zeroBlock [blockSize]byte
@@ -58,7 +59,11 @@ func (d *disk) createStagedPath() string {
 // hashContent describes content, which must have exactly size bytes.
 func (f *stagedFile) hashContent(content io.Reader, size int64) (err error) {
 	checksummer := crc32.New(checksumTable)
-	f.blob, f.pieceHashes, err = index.HashBlob(io.TeeReader(content, checksummer), size)
+	content = io.TeeReader(content, checksummer)
+	if f.pieces != nil {
+		content = io.TeeReader(content, f.pieces)
+	}
+	f.blob, f.pieceHashes, err = index.HashBlob(content, size)
 	if err != nil {
 		return err
 	}
@@ -73,9 +78,11 @@ func (f *stagedFile) hashContent(content io.Reader, size int64) (err error) {
 }
 
 // stageContent hashes content, which must have exactly size bytes, while copying
-// it to a temporary file. The file is deleted unless use renames it.
-func (s *Store) stageContent(content io.Reader, size int64, use func(*stagedFile) error) (err error) {
-	staged := &stagedFile{disk: s.disk, path: s.disk.createStagedPath()}
+// it to a temporary file. The file is deleted unless use renames it. pieces may be nil.
+func (s *Store) stageContent(
+	content io.Reader, size int64, pieces *pieceChecksummer, use func(*stagedFile) error,
+) (err error) {
+	staged := &stagedFile{disk: s.disk, path: s.disk.createStagedPath(), pieces: pieces}
 	defer func() { _ = s.disk.removeFile(staged.path) }() // Open removes a file that stays behind.
 	writer := writerPool.Get().(*bufio.Writer)
 	defer writerPool.Put(writer)
@@ -105,7 +112,7 @@ func (e *entry) installStagedFile(staged *stagedFile) error {
 	if err := e.store.disk.renameFile(staged.path, path); err != nil {
 		return err
 	}
-	// The list is loaded on demand, so that a large batch does not hold every list in memory.
+	// Unless reads are expected, the list is loaded on demand, so that a large batch does not hold them all.
 	if e.blob.Size > maxRehashSize {
 		e.writePieceHashesFile(path, staged.pieceHashes)
 	}
@@ -113,6 +120,9 @@ func (e *entry) installStagedFile(staged *stagedFile) error {
 	e.prefix.size.Store(0)
 	e.changeState(func() {
 		e.isVerified, e.checksum, e.needsScan = true, staged.checksum, false
+		if staged.pieces != nil {
+			e.pieceHashes, e.pieceChecksums = staged.pieceHashes, staged.pieces.checksums
+		}
 		e.dropBufferedPieces()
 		for pieceIndex := range e.blob.PieceCount() {
 			e.markPiece(pieceIndex)
@@ -128,7 +138,7 @@ func (e *entry) installStagedFile(staged *stagedFile) error {
 func (f *File) WriteAll(content io.Reader) error {
 	e := f.entry
 	return e.wrapError(f.useEntry(func() error {
-		return e.store.stageContent(content, e.blob.Size, func(staged *stagedFile) error {
+		return e.store.stageContent(content, e.blob.Size, nil, func(staged *stagedFile) error {
 			if err := compareHashes("content", e.blob.SHA256, staged.blob.SHA256); err != nil {
 				return err
 			}
@@ -143,6 +153,10 @@ func (f *File) WriteAll(content io.Reader) error {
 // Batch imports content whose hash is not known in advance, and makes it durable
 // with shared syncs. Its blobs are not evicted or collected until [Batch.Release].
 type Batch struct {
+	// ExpectsReads may be set before the first import. Each import then keeps its piece hash list and the checksums of
+	// its pieces in memory. Reads before the release then need no SHA-256 pass.
+	ExpectsReads bool
+
 	store *Store
 	mutex sync.Mutex
 	files map[index.Hash]*File
