@@ -60,6 +60,13 @@ func (c batchingConn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// ReadFrom sends a request's body, which net/http would otherwise write in parts of 32 KiB.
+func (c batchingConn) ReadFrom(body io.Reader) (int64, error) {
+	buffer := chunkPool.Get().(*[chunkSize]byte)
+	defer chunkPool.Put(buffer)
+	return io.CopyBuffer(struct{ io.Writer }{c}, body, buffer[:])
+}
+
 // sizedBody is a request body whose length is known, so that net/http does not divide it into small chunks.
 type sizedBody struct {
 	io.Reader

@@ -3,6 +3,8 @@ package store
 import (
 	"io"
 	"sync"
+
+	"pkgswarm/internal/format/index"
 )
 
 // readAheadSize is the size of a reader's disk reads while it is used sequentially.
@@ -40,9 +42,10 @@ func (r *pieceReader) readWithinPiece(buffer []byte, offset int64) (int, error) 
 	blob := r.file.entry.blob
 	pieceIndex := int(offset / int64(blob.PieceSize()))
 	pieceOffset, pieceLength := blob.PieceRange(pieceIndex)
-	if offset == pieceOffset && len(buffer) >= pieceLength && pieceLength >= readAheadSize {
-		piece, err := r.file.ReadPiece(pieceIndex, buffer)
-		return len(piece), err
+	pieceCount := min(len(buffer), index.MaxPieceSize) / blob.PieceSize()
+	if offset == pieceOffset && pieceCount*blob.PieceSize() >= readAheadSize {
+		pieces, err := r.file.ReadPieces(pieceIndex, pieceCount, buffer)
+		return len(pieces), err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
