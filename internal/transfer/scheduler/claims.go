@@ -30,9 +30,6 @@ func validateMessage(message *sessionpb.Message) error {
 	for _, offer := range message.Offers {
 		offer.Credit = min(offer.Credit, maxCredit>>10)
 		offer.Blobs = offer.Blobs[:min(len(offer.Blobs), maxOfferedBlobs)]
-		for _, offered := range offer.Blobs {
-			offered.DoublingCount = min(offered.DoublingCount, maxScarceDoublings)
-		}
 	}
 	for _, progress := range message.Progress {
 		progress.Scarcity = min(progress.Scarcity, maxEncodedPriority)

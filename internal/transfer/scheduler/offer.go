@@ -73,17 +73,16 @@ func (s *Scheduler) offerPieces(n *neighbor) {
 			break
 		}
 		var pieces *bitset.BitSet
-		offered := &sessionpb.OfferedBlob{Key: uint64(sub.blob.Key)}
 		if s.IsOrigin && !isResending(sub) {
 			share.reserved = reserveUncoveredPieces(sub, share.size)
 			pieces = share.reserved
-		} else if doublingCount, found := sub.findScarcestPieces(); found {
-			pieces = sub.blob.scarce.byDoublingCount[doublingCount].Difference(&sub.excluded)
-			offered.DoublingCount = uint32(doublingCount + 1)
+		} else if sub.lacksScarcePiece() {
+			pieces = sub.blob.scarce.Difference(&sub.excluded)
 			share.size = min(share.size, int(pieces.Count())*sub.blob.PieceSize())
 		} else if d := sub.blob.download; d != nil {
 			pieces, d.relay.offeredAt = d.stored.Difference(&sub.excluded), s.now
 		}
+		offered := &sessionpb.OfferedBlob{Key: uint64(sub.blob.Key)}
 		if pieces != nil {
 			firstIndex, _ := pieces.NextSet(0)
 			offered.Pieces = encodePieceSet(pieces, firstIndex)

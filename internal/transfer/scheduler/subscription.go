@@ -13,6 +13,13 @@ import (
 	"pkgswarm/internal/format/wire/sessionpb"
 )
 
+// A piece from a server goes before other uploads until minScarceCopyCount
+// subscribers have it, or one in subscribersPerScarceCopy.
+const (
+	minScarceCopyCount       = 3
+	subscribersPerScarceCopy = 8
+)
+
 // blobState exists while this node downloads a blob or a neighbor subscribes to it.
 type blobState struct {
 	index.Blob     // only Key is set while the blob is neither stored nor downloading
@@ -25,7 +32,9 @@ type blobState struct {
 	subscriberCount     int
 	// rarityBonus stands in for the scarcity of subscribers that have reported none.
 	rarityBonus time.Duration
-	scarce      scarcePieces
+	// scarce holds the pieces from servers that too few subscribers have.
+	scarce      bitset.BitSet
+	scarceCount int
 	// isMirrorMiss is set at the origin once a subscriber has not found the blob at the mirrors.
 	isMirrorMiss bool
 	origin       originBlobState
@@ -34,7 +43,7 @@ type blobState struct {
 func (b *blobState) describe(blob index.Blob) {
 	b.Blob, b.pieceCount = blob, blob.PieceCount()
 	if b.pieceCount == 0 {
-		b.scarce = scarcePieces{}
+		b.scarce, b.scarceCount = bitset.BitSet{}, 0
 	}
 }
 
@@ -90,7 +99,10 @@ func (sub *subscription) exclude(pieceIndex int) {
 	if d := sub.blob.download; d != nil && d.availability[pieceIndex] < math.MaxUint8 {
 		d.availability[pieceIndex]++
 	}
-	sub.blob.recordDoubling(pieceIndex)
+	if b := sub.blob; b.scarce.Test(uint(pieceIndex)) && !b.isScarce(pieceIndex) {
+		b.scarce.Clear(uint(pieceIndex))
+		b.scarceCount--
+	}
 }
 
 // subtractAvailability stops counting the subscriber's pieces as available.
@@ -100,6 +112,36 @@ func (sub *subscription) subtractAvailability() {
 			d.availability[pieceIndex] = max(d.availability[pieceIndex], 1) - 1
 		}
 	}
+}
+
+// countCopies returns the number of subscribers known to have the piece.
+func (b *blobState) countCopies(pieceIndex int) (copyCount int) {
+	for _, sub := range b.subscriptions {
+		if sub.excluded.Test(uint(pieceIndex)) {
+			copyCount++
+		}
+	}
+	return copyCount
+}
+
+func (b *blobState) isScarce(pieceIndex int) bool {
+	return b.countCopies(pieceIndex) < max(minScarceCopyCount, len(b.subscriptions)/subscribersPerScarceCopy)
+}
+
+// markScarce records that a new piece came from a server.
+func (b *blobState) markScarce(pieceIndex int) {
+	if b.isScarce(pieceIndex) && !b.scarce.Test(uint(pieceIndex)) {
+		b.scarce.Set(uint(pieceIndex))
+		b.scarceCount++
+		for _, sub := range b.subscriptions {
+			sub.neighbor.maxBlobPriority = cachedPriority{}
+		}
+	}
+}
+
+func (sub *subscription) lacksScarcePiece() bool {
+	return sub.blob.scarceCount > 0 &&
+		int(sub.blob.scarce.DifferenceCardinality(&sub.excluded))*sub.blob.PieceSize() > sub.offeredBytes
 }
 
 func (s *Scheduler) ensureBlob(key index.BlobKey) *blobState {

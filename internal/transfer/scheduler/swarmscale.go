@@ -14,8 +14,6 @@ const (
 	maxReportRatio = 5
 	// fullLoadShare is the share of downloading neighbors from which every uplink counts as full.
 	fullLoadShare = 0.75
-	// longUpgradeRank is the size rank of a typical long upgrade.
-	longUpgradeRank = 0.8
 	// upgradeSizeLifetime is the time for which a neighbor's upgrade counts as a part of the same storm.
 	upgradeSizeLifetime = 2 * time.Minute
 )
@@ -30,8 +28,6 @@ type swarmScale struct {
 	loadTime time.Duration
 	// sizeRank is the share of the upgrades that are smaller than this node's.
 	sizeRank float64
-	// sizeRatio is the size of this node's upgrade over that of a long one.
-	sizeRatio float64
 }
 
 // reportedSize is a neighbor's last report of its upgrade's size.
@@ -62,7 +58,6 @@ func (s *Scheduler) measureSwarm() {
 	s.scale.upgradeTime = pacer.ComputeTransferTime(int64(meanSize)<<10, s.scale.meanUplink)
 	downloadingShare := float64(s.countDownloadingNeighbors()) / float64(max(len(s.neighbors.values), 1))
 	s.scale.loadTime = scaleDuration(s.scale.upgradeTime, min(downloadingShare/fullLoadShare, 1))
-	s.scale.sizeRatio = ownSize / max(sizes[int(longUpgradeRank*float64(len(sizes)))], 1)
 	smallerCount, _ := slices.BinarySearch(sizes, ownSize)
 	s.scale.sizeRank = (float64(smallerCount) - 0.5) / float64(len(sizes))
 }

@@ -623,9 +623,7 @@ type OfferedBlob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Absent if every piece is offered.
-	Pieces *PieceSet `protobuf:"bytes,2,opt,name=pieces,proto3" json:"pieces,omitempty"`
-	// Positive for scarce pieces: the copies of each have doubled about this often since it left a server.
-	DoublingCount uint32 `protobuf:"varint,3,opt,name=doubling_count,json=doublingCount,proto3" json:"doubling_count,omitempty"`
+	Pieces        *PieceSet `protobuf:"bytes,2,opt,name=pieces,proto3" json:"pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,13 +670,6 @@ func (x *OfferedBlob) GetPieces() *PieceSet {
 		return x.Pieces
 	}
 	return nil
-}
-
-func (x *OfferedBlob) GetDoublingCount() uint32 {
-	if x != nil {
-		return x.DoublingCount
-	}
-	return 0
 }
 
 // Answer accepts any number of the pieces of one offer.
@@ -913,11 +904,10 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\x06credit\x18\x01 \x01(\rR\x06credit\x123\n" +
 	"\x05blobs\x18\x02 \x03(\v2\x1d.pkgswarm.session.OfferedBlobR\x05blobs\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\rR\ttimestamp\x12\x12\n" +
-	"\x04idle\x18\x04 \x01(\bR\x04idle\"z\n" +
+	"\x04idle\x18\x04 \x01(\bR\x04idle\"S\n" +
 	"\vOfferedBlob\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x122\n" +
-	"\x06pieces\x18\x02 \x01(\v2\x1a.pkgswarm.session.PieceSetR\x06pieces\x12%\n" +
-	"\x0edoubling_count\x18\x03 \x01(\rR\rdoublingCount\"y\n" +
+	"\x06pieces\x18\x02 \x01(\v2\x1a.pkgswarm.session.PieceSetR\x06pieces\"y\n" +
 	"\x06Answer\x127\n" +
 	"\baccepted\x18\x01 \x03(\v2\x1b.pkgswarm.session.PieceListR\baccepted\x12\"\n" +
 	"\rone_way_delay\x18\x02 \x01(\rR\voneWayDelay\x12\x12\n" +
