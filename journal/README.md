@@ -29,6 +29,7 @@ The last column names what a later entry replaces.
 | [offer-protocol](offer-protocol.md) | Offers instead of have messages; lease delegation | |
 | [piece-size](piece-size.md) | The minimum piece size | |
 | [neighbor-selection](neighbor-selection.md) | Neighbor count, choice by uplink, and idle sessions | |
+| [scarce-pieces](scarce-pieces.md) | Storms in which nobody lags: a faster spread of new pieces, which was not kept | |
 | [fast-storms](fast-storms.md) | Storms on fast links, jitter, and full downlinks | |
 | [upload-rate-control](upload-rate-control.md) | Pacing an uplink of unknown rate | |
 | [admission](admission.md) | Overload of a gateway and of the origin, and polls without a tracker | |

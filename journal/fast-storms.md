@@ -120,8 +120,18 @@ Twelve seeds had not shown that.
 ## What remains
 
 [The final runs](../docs/reference/performance.md#a-storm-with-fast-mirrors) miss the storm's limit on seed 9412, with 442 against 346 MB. Rare files are 186 MB of that, against 11 and 14 on
-the other seeds. Many of its machines are behind symmetric NATs, which probably leaves them few connectable holders. That is not confirmed, and no fix was tried.
-The simulator has 345 MB on that seed, with 127 for rare files.
+the other seeds. The simulator has 346 MB on that seed, with 127 for rare files. **The guess that symmetric NATs cause this was wrong.** A trace of every mirror
+request shows that over 100 of the 127 MB are one new file of 53 MB, which all 60 machines need. Its first downloaders see no holder and fewer than 7 others,
+so the floor of rare files applies, and two with fast downlinks take 53 and 25 MB in their first 1.3 s. NATs explain about 3 MB.
+
+| Simulated; seeds 9412 and 101 to 107, geometric means | p99, s | Server MB | Seed 9412, MB | Jobs above their floor, in all |
+|---|---|---|---|---|
+| Unchanged | 47.0 | 254 | 346 | 30 |
+| A file with any other downloader is left to peers for 0.6 s | 47.3 | 239 | 398 | 30 |
+| A file is common from 4 other downloaders, not 7 | 47.5 | 227 | 265 | 35 |
+
+Neither was kept. The first is within the noise. The second takes the stricter floor from groups of 5 to 7 machines, and the floor comes before server bytes.
+The cost is a few copies of each large new file, whatever the size of the swarm.
 
 `slow-holders` can understate a wait. On seeds 2 and 5 its client received only 45 and 83% of the package in the timed run, probably because it had relayed the rest to the holders before.
 

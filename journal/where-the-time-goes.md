@@ -177,3 +177,9 @@ had no archive when those peers started, and nothing had asked one since. Every 
 - Upgrades used to start a fixed time after the publish. With replicas it takes 4 to 16 s, so the hosts now ask the origin's host for that time.
 - Copies to the replicas were first counted at the sender, which includes what its queue drops. The origin's other bytes came out negative.
 - After a power loss before the acknowledgement, the origin's host published the new archive under the previous generation's name, and the checker reported 14 false violations.
+
+## Against 0.2.1 with 1,000 peers
+
+The reference storm has 1,000 peers on separate machines, and its p99 must never exceed that of 0.2.1 on the same seed. One host saturates at about 250 peers,
+and the simulator has only the current scheduler. **Is the p99 at 1,000 peers no worse than that of 0.2.1, and at what server bytes?**
+The smallest run that answers this has 10 peers on each of 100 machines with 4 cores, and one storm for each version on three new seeds.
