@@ -70,8 +70,8 @@ type download struct {
 	needsReset bool
 	// hasLostInbound is set once a piece that was accepted from a neighbor has not arrived.
 	hasLostInbound bool
-	// hasReportedStarvation is set by reportStarvation.
-	hasReportedStarvation bool
+	// reportStarvation sets these.
+	hasReportedStarvation, hasReportedReaderPriority bool
 	// rate and progressAt describe the pieces received through sessions.
 	rate       pacer.Meter
 	progressAt time.Duration

@@ -33,13 +33,17 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 	}
 }
 
-// reportStarvation reports the priority of a large d that has reached the fallback without a piece, once. Priorities
-// otherwise travel in answers, so a busy holder would never learn of one that has risen since the subscription.
+// reportStarvation reports the priority of d once when a large d has reached the fallback without a piece, and whenever
+// a blocked reader has raised it to the maximum. Priorities otherwise travel in answers, so a busy holder would never
+// learn of one that has risen since the subscription.
 func (s *Scheduler) reportStarvation(d *download) {
-	if d.level < fallbackLevel || d.lastPieceAt != 0 || d.Size < largeBlobSize || d.hasReportedStarvation {
+	isStarved := d.level >= fallbackLevel && d.lastPieceAt == 0 && d.Size >= largeBlobSize
+	hasReaderPriority := !d.isIndex && d.blocksReader() && s.computeDownloadPriority(d) == maxPriority
+	needsReport := isStarved && !d.hasReportedStarvation || hasReaderPriority && !d.hasReportedReaderPriority
+	d.hasReportedStarvation, d.hasReportedReaderPriority = d.hasReportedStarvation || isStarved, hasReaderPriority
+	if !needsReport {
 		return
 	}
-	d.hasReportedStarvation = true
 	for _, n := range s.neighbors.values {
 		if d.isSubscribedAt(n) {
 			s.reportProgress(n, d)
