@@ -16,8 +16,12 @@ func writePrefix(t *testing.T, file *File, blob testBlob, syncCount *atomic.Int6
 	previousCount := syncCount.Load()
 	testcheck.RequireNoError(t, writePieces(file, blob, blob.PieceCount()-1))
 	testcheck.WaitUntil(t, "the sync of a prefix", func() bool {
-		file.entry.schedulePrefixSync()
-		return syncCount.Load() > previousCount && !file.entry.prefix.isScheduled.Load()
+		// A failed sync leaves the prefix empty, so every further call would schedule another one.
+		if syncCount.Load() == previousCount {
+			file.entry.schedulePrefixSync()
+			return false
+		}
+		return !file.entry.prefix.isScheduled.Load()
 	})
 }
 
