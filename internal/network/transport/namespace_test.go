@@ -69,6 +69,7 @@ type endpointProcess struct {
 	input   *json.Encoder
 	output  *json.Decoder
 	kill    func()
+	router  *testbed.Host
 }
 
 // startEndpointProcess starts an endpoint behind a stateful firewall, which masquerades if usesNAT is set.
@@ -82,7 +83,7 @@ func startEndpointProcess(
 	if rejection != "" {
 		testcheck.RequireNoError(t, host.RejectInboundConnections(t.Context(), rejection))
 	}
-	contact := discovery.Contact{Address: netip.AddrPortFrom(host.Address, endpointPort)}
+	router, contact := host, discovery.Contact{Address: netip.AddrPortFrom(host.Address, endpointPort)}
 	if usesNAT {
 		testcheck.RequireNoError(t, host.EnableNAT(t.Context(), testbed.PortPreservingNAT))
 		host, err = host.AddPrivateHost(netip.MustParseAddr("192.168.1.2"))
@@ -98,7 +99,7 @@ func startEndpointProcess(
 		cancel()
 		_ = command.Wait() // The process always ends by a signal.
 	})
-	process := endpointProcess{contact, json.NewEncoder(input), json.NewDecoder(output), cancel}
+	process := endpointProcess{contact, json.NewEncoder(input), json.NewDecoder(output), cancel, router}
 	testcheck.RequireNoError(t, process.output.Decode(&process.contact.ID))
 	return process
 }
@@ -130,11 +131,15 @@ func TestEndpointBehindNAT64DialsPublicIPv4ContactsThroughIt(t *testing.T) {
 	})
 }
 
-func TestHolePunchConnectsTwoHostsThatBlockInboundConnections(t *testing.T) {
+func skipWithoutFirewalls(t *testing.T) {
 	_, nftErr := exec.LookPath("nft")
 	if err := errors.Join(testbed.CheckNamespaceSupport(), nftErr); err != nil {
 		t.Skip(err)
 	}
+}
+
+func TestHolePunchConnectsTwoHostsThatBlockInboundConnections(t *testing.T) {
+	skipWithoutFirewalls(t)
 	const roundTrip = 40 * time.Millisecond
 	// Known issue: a race fails some punches between routers that send ICMP errors. One such case may fail.
 	var icmpFailureCount atomic.Int64
@@ -166,7 +171,7 @@ func TestHolePunchConnectsTwoHostsThatBlockInboundConnections(t *testing.T) {
 				err = errors.Join(first.output.Decode(&remoteIDs[0]), second.output.Decode(&remoteIDs[1]))
 				usesICMP := firewall.rejection != "" && firewall.rejection != testbed.RejectWithReset
 				if errors.Is(err, io.EOF) && usesICMP && icmpFailureCount.Add(1) == 1 {
-					t.Log("expected failure: no session between routers that send ICMP errors")
+					testcheck.TolerateKnownIssue(t, "no session between routers that send ICMP errors")
 					return
 				}
 				testcheck.RequireNoError(t, err)
@@ -178,4 +183,33 @@ func TestHolePunchConnectsTwoHostsThatBlockInboundConnections(t *testing.T) {
 			})
 		}
 	}
+}
+
+// With a short round trip, the first end pauses between its dials when the second one starts. Most SYNs then arrive
+// between two dials, which is otherwise a rare race.
+func TestHolePunchBetweenTwoDialsConnectsRoutersThatSendICMPErrors(t *testing.T) {
+	skipWithoutFirewalls(t)
+	t.Parallel()
+	const roundTrip, relayDelay, maxAttemptCount = 2 * time.Millisecond, time.Second, 16
+	network, err := testbed.NewNetwork()
+	testcheck.RequireNoError(t, err)
+	t.Cleanup(network.Close)
+	testcheck.RequireNoError(t, network.AddDelay(roundTrip, roundTrip))
+	for attemptIndex := 0; attemptIndex < maxAttemptCount && err == nil; attemptIndex++ {
+		first := startEndpointProcess(t, network, true, testbed.RejectWithICMP)
+		second := startEndpointProcess(t, network, true, testbed.RejectWithICMP)
+		// With the default limit, the router would reject only the first six dials.
+		testcheck.RequireNoError(t, second.router.SetSysctl("ipv4/icmp_ratelimit", "0"))
+		testcheck.RequireNoError(t, first.input.Encode(second.contact))
+		time.Sleep(relayDelay)
+		testcheck.RequireNoError(t, second.input.Encode(first.contact))
+		timer := time.AfterFunc(5*time.Second, first.kill)
+		err = first.output.Decode(new(discovery.PeerID))
+		timer.Stop()
+	}
+	if err != nil {
+		testcheck.RequireError(t, err, io.EOF)
+	}
+	testcheck.ExpectKnownIssue(t, err == nil, "expected a session in each of %d punches, actual error %v",
+		maxAttemptCount, err)
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"pkgswarm/internal/testing/testcheck"
 )
 
 // A simulated run is deterministic, but any change of the scheduler redraws its random choices. The limits are
@@ -50,8 +52,9 @@ func TestSchedulerIsNoSlowerAndUsesServersNoMore(t *testing.T) {
 				t.Errorf("mean p50, p99 and server MB: expected at most %g, %g, %g, actual %s",
 					test.maxP50, test.maxP99, test.maxServerSize, actual)
 			}
-			if serverSize <= test.missedServerSize {
-				t.Errorf("%.1f server MB no longer miss %g; make that maxServerSize", serverSize, test.missedServerSize)
+			if test.missedServerSize > 0 {
+				testcheck.ExpectKnownIssue(t, serverSize <= test.missedServerSize,
+					"mean server MB: expected at most %g, actual %.1f", test.missedServerSize, serverSize)
 			}
 		})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/wire/sessionpb"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 func TestUpgradeSizeIsSentOnceToEachNeighbor(t *testing.T) {
@@ -59,7 +60,7 @@ func TestInflatedUploadRateStillAdvancesTheRequestForServerBytes(t *testing.T) {
 		}
 		return r.now - startTime
 	}
-	if honest, inflated := measureDelay(defaultUploadRate>>10), measureDelay(maxUploadRate>>10); inflated >= honest {
-		t.Errorf("expected the known issue, actual %v with an inflated rate and %v without", inflated, honest)
-	}
+	honest, inflated := measureDelay(defaultUploadRate>>10), measureDelay(maxUploadRate>>10)
+	testcheck.ExpectKnownIssue(t, inflated >= honest,
+		"delay with an inflated rate: expected at least %v, actual %v", honest, inflated)
 }
