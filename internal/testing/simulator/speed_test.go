@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/testing/testcheck"
+	"pkgswarm/internal/testing/workload"
 )
 
 // A simulated run is deterministic, but any change of the scheduler redraws its random choices. The limits are
@@ -20,7 +21,7 @@ func TestSchedulerIsNoSlowerAndUsesServersNoMore(t *testing.T) {
 		// missedServerSize, unless it is zero, is the limit from before the speed floor. Its miss is a known issue.
 		missedServerSize float64
 	}{
-		{"storm", 40, []uint64{3, 4, 5}, 11.6, 14.9, 23.0, 10.4},
+		{"storm", 40, []uint64{3, 4, 5}, 11.6, 14.9, 10.4, 0},
 		{"prefetch-storm", 20, []uint64{1, 2}, 12.6, 17.4, 7.9, 0},
 		{"nat-storm", 20, []uint64{1, 2}, 10.9, 15.3, 31.0, 10.3},
 		{"shared-router", 35, []uint64{1, 2, 3}, 7.8, 12.3, 11.8, 0},
@@ -57,5 +58,14 @@ func TestSchedulerIsNoSlowerAndUsesServersNoMore(t *testing.T) {
 					"mean server MB: expected at most %g, actual %.1f", test.missedServerSize, serverSize)
 			}
 		})
+	}
+}
+
+func TestFileWithoutHolderAndWithManyDownloadersUsesIdleMirrors(t *testing.T) {
+	t.Parallel()
+	const maxSeconds = 6
+	trace := generateInstalls(installConfig{clientCount: 9, fileCount: 1, totalSize: 12e6, uplink: 2 * workload.Mbit})
+	if actual := runWithoutFailure(t, trace, Config{}).ComputeWait(100); actual > maxSeconds {
+		t.Errorf("longest wait: expected at most %d s, actual %.1f s", maxSeconds, actual)
 	}
 }
