@@ -65,8 +65,7 @@ func newRunPackageStormCommand() *cobra.Command {
 	flags.Var(&options.LinkRate, "link-rate", "`RATE` of every link, without history or delay of the mirrors")
 	flags.StringVar((*string)(&options.Client), "client", string(options.Client),
 		"`NAME` of the client: install (until apt starts dpkg) or download (--download-only)")
-	flags.BoolVar(&options.UsesStockApt, "stock-apt", false,
-		"with --link-rate, download from a mirror without pkgswarm")
+	flags.BoolVar(&options.UsesStockApt, "stock-apt", false, "download from the mirrors without pkgswarm")
 	flags.BoolVar(&options.Prefetch, "prefetch", false, "measure prefetch instead of apt")
 	flags.BoolVar(&options.HasInstalledFiles, "installed-files", true, "give every machine its installed files")
 	flags.BoolVar(&options.HasStoredPackages, "stored-packages", true,

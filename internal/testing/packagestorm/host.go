@@ -52,7 +52,7 @@ type Options struct {
 	// LinkRate, if not zero, is the rate of every link. There is then no history, and no delay of the mirrors.
 	LinkRate config.Rate
 	Client   Client
-	// UsesStockApt makes apt download from the first mirror, without pkgswarm. It needs LinkRate.
+	// UsesStockApt makes apt download from its mirror, without a peer.
 	UsesStockApt bool
 	// Prefetch measures the time from the acknowledgement until the peers have prefetched their upgrades.
 	Prefetch bool
@@ -97,8 +97,8 @@ func RunHost(
 	if options.Client != ClientDownload && options.Client != ClientInstall {
 		return nil, fmt.Errorf("client: expected %q or %q, actual %q", ClientDownload, ClientInstall, options.Client)
 	}
-	if options.UsesStockApt && options.LinkRate == 0 {
-		return nil, errors.New("stock apt needs a link rate, with which the mirrors have no delay")
+	if options.UsesStockApt && options.Prefetch {
+		return nil, errors.New("stock apt has no prefetch: expected at most one of the two options")
 	}
 	pool, err := readPool(options.PoolDirectory)
 	if err != nil {

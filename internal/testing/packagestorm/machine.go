@@ -42,20 +42,24 @@ type upgrader struct {
 
 func (h *host) runMachine(ctx context.Context, machineIndex int) error {
 	u := &upgrader{host: h, machineIndex: machineIndex}
-	if err := errors.Join(h.shapeLink(ctx, h.Machines[machineIndex].Class), u.createMachine(ctx)); err != nil {
+	if err := errors.Join(h.shapeLink(ctx, h.Machines[machineIndex].Class), u.createAptRoot()); err != nil {
 		return err
 	}
-	defer u.peer.Kill()
 	var setup errgroup.Group
-	setup.Go(func() error { return u.installFiles(ctx) })
-	setup.Go(func() error { return u.replayHistory(ctx) })
-	if err := setup.Wait(); err != nil {
-		return err
-	}
+	measure := u.measureUpgrade
 	if h.UsesStockApt {
-		if _, err := h.runCommand(ctx, h.Binary, "apt", "disable", "--apt-root", u.apt.Directory); err != nil {
+		measure = u.measureStockUpgrade
+		setup.Go(func() error { return u.fetchStockLists(ctx) })
+	} else {
+		if err := u.createPeer(ctx); err != nil {
 			return err
 		}
+		defer u.peer.Kill()
+		setup.Go(func() error { return u.installFiles(ctx) })
+		setup.Go(func() error { return u.replayHistory(ctx) })
+	}
+	if err := setup.Wait(); err != nil {
+		return err
 	}
 	// The setup's writes must not delay the syncs of the storm.
 	if _, err := h.runCommand(ctx, "sync", "--file-system", h.directory); err != nil {
@@ -74,18 +78,32 @@ func (h *host) runMachine(ctx context.Context, machineIndex int) error {
 		return err
 	})
 	storm.Go(func() error {
-		encoded, err := json.Marshal(u.measureUpgrade(ctx))
+		encoded, err := json.Marshal(measure(ctx))
 		return errors.Join(err, h.putValue(ctx, fmt.Sprint("result/", machineIndex), encoded))
 	})
 	return storm.Wait()
 }
 
-func (u *upgrader) createMachine(ctx context.Context) (err error) {
-	mirrorURL := "http://" + u.formatServerAddress(1+u.machineIndex%mirrorCount, servicePort) + "/"
-	u.apt, err = testbed.NewStockAptRoot(u.network, u.joinPath("root"), u.Archive.ExportKeyring(), mirrorURL)
+func (u *upgrader) formatMirrorURL() string {
+	return "http://" + u.formatServerAddress(1+u.machineIndex%mirrorCount, servicePort) + "/"
+}
+
+func (u *upgrader) createAptRoot() (err error) {
+	u.apt, err = testbed.NewStockAptRoot(u.network, u.joinPath("root"), u.Archive.ExportKeyring(), u.formatMirrorURL())
 	if err != nil {
 		return err
 	}
+	var status []byte
+	for _, pairIndex := range u.Machines[u.machineIndex].Installed {
+		installed := u.selectVersion(pairIndex, u.Machines[u.machineIndex].Generation)
+		status = fmt.Appendf(status, "%sStatus: install ok installed\nInstalled-Size: %d\n\n",
+			installed.formatIdentity(), installed.Plain.Size>>10)
+	}
+	return errors.Join(os.WriteFile(u.apt.StatusPath(), status, 0o644),
+		os.WriteFile(u.joinPath("root/etc/apt/apt.conf.d/60storm"), []byte(aptSettings), 0o644))
+}
+
+func (u *upgrader) createPeer(ctx context.Context) error {
 	swarmPath := u.joinPath("swarm.toml")
 	u.peer = u.newNode("peer", fmt.Sprint("peer-", u.machineIndex), servicePort,
 		"--swarm", swarmPath, "--dpkg-status", u.apt.StatusPath(), "--mdns=false", "--port-mapping=false")
@@ -96,20 +114,13 @@ func (u *upgrader) createMachine(ctx context.Context) (err error) {
 	u.peer.Environment = []string{
 		"DBUS_SYSTEM_BUS_ADDRESS=unix:path=" + u.joinPath("bus"), "APT_CONFIG=" + u.joinPath("root/apt.conf"),
 	}
-	var status []byte
-	for _, pairIndex := range u.Machines[u.machineIndex].Installed {
-		installed := u.selectVersion(pairIndex, u.Machines[u.machineIndex].Generation)
-		status = fmt.Appendf(status, "%sStatus: install ok installed\nInstalled-Size: %d\n\n",
-			installed.formatIdentity(), installed.Plain.Size>>10)
-	}
-	_, err = u.runCommand(ctx, u.Binary, "apt", "enable", "--apt-root", u.apt.Directory, "--archive-url", mirrorURL,
-		"--gateway", gatewayAddress, "--state-directory", u.peer.StateDirectory)
+	_, err := u.runCommand(ctx, u.Binary, "apt", "enable", "--apt-root", u.apt.Directory,
+		"--archive-url", u.formatMirrorURL(), "--gateway", gatewayAddress, "--state-directory", u.peer.StateDirectory)
 	if err != nil {
 		return err
 	}
 	swarm, err := u.waitForValue(ctx, "swarm")
-	return errors.Join(err, os.WriteFile(swarmPath, swarm, 0o644), os.WriteFile(u.apt.StatusPath(), status, 0o644),
-		os.WriteFile(u.joinPath("root/etc/apt/apt.conf.d/60storm"), []byte(aptSettings), 0o644))
+	return errors.Join(err, os.WriteFile(swarmPath, swarm, 0o644))
 }
 
 // installFiles links the files of the packages that the upgrade replaces into the machine's root directory.
@@ -200,17 +211,49 @@ func (u *upgrader) refreshIndexes(ctx context.Context, expectedGeneration int) e
 	})
 }
 
+// fetchStockLists gives apt the lists of the machine's last generation.
+func (u *upgrader) fetchStockLists(ctx context.Context) error {
+	generation := u.Machines[u.machineIndex].Generation
+	if _, err := u.waitForValue(ctx, fmt.Sprint("published/", generation)); err != nil {
+		return err
+	}
+	return errors.Join(u.refreshIndexes(ctx, generation), u.putValue(ctx, fmt.Sprint("held/", u.machineIndex), nil))
+}
+
+func (u *upgrader) newResult(upgrade workload.Upgrade) MachineResult {
+	machine := u.Machines[u.machineIndex]
+	return MachineResult{
+		MachineIndex: u.machineIndex, Class: machine.Class.Name, Lag: u.HistoryGenerationCount - machine.Generation,
+		PackageBytes: workload.SumSizes(upgrade.Files), DownlinkRate: float64(machine.Class.Downlink),
+	}
+}
+
+// measureStockUpgrade is like [upgrader.measureUpgrade] for a machine without a peer. It takes no samples.
+func (u *upgrader) measureStockUpgrade(ctx context.Context) MachineResult {
+	upgrade := u.findUpgrade(u.machineIndex)
+	startTime, result := time.Now().Add(upgrade.Start), u.newResult(upgrade)
+	before, beforeErr := u.link.ReadCounters()
+	err := u.runClient(ctx, upgrade, startTime, &result)
+	result.Wait, result.PayloadBytes = time.Since(startTime), result.PackageBytes
+	after, afterErr := u.link.ReadCounters()
+	result.LinkBytes = after.ReceivedBytes - before.ReceivedBytes
+	if err == nil {
+		_, err = u.verifyCache(upgrade)
+	}
+	if err := errors.Join(err, beforeErr, afterErr); err != nil {
+		result.Error = err.Error()
+	}
+	return result
+}
+
 // measureUpgrade is called at the acknowledgement of the timed publish.
 func (u *upgrader) measureUpgrade(ctx context.Context) MachineResult {
-	machine, upgrade := u.Machines[u.machineIndex], u.findUpgrade(u.machineIndex)
+	upgrade := u.findUpgrade(u.machineIndex)
 	startTime := time.Now()
 	if !u.Prefetch {
 		startTime = startTime.Add(upgrade.Start)
 	}
-	result := MachineResult{
-		MachineIndex: u.machineIndex, Class: machine.Class.Name, Lag: u.HistoryGenerationCount - machine.Generation,
-		PackageBytes: workload.SumSizes(upgrade.Files), DownlinkRate: float64(machine.Class.Downlink),
-	}
+	result := u.newResult(upgrade)
 	before, beforeErr := u.peer.FetchStatus(ctx)
 	meter := newUsageMeter(u, startTime)
 	finished := make(chan error)
@@ -245,11 +288,21 @@ func sumReceivedBytes(status testbed.Status) int64 {
 func (u *upgrader) runUpgrade(
 	ctx context.Context, upgrade workload.Upgrade, startTime time.Time, result *MachineResult,
 ) error {
-	if _, err := u.peer.RunCommand(ctx, "unhold"); err != nil || len(upgrade.Files) == 0 {
+	if _, err := u.peer.RunCommand(ctx, "unhold"); err != nil {
 		return err
 	}
 	if u.Prefetch {
 		return u.waitForPrefetch(ctx, upgrade)
+	}
+	return u.runClient(ctx, upgrade, startTime, result)
+}
+
+// runClient waits until startTime, refreshes apt's lists and fetches the files of upgrade, unless it has none.
+func (u *upgrader) runClient(
+	ctx context.Context, upgrade workload.Upgrade, startTime time.Time, result *MachineResult,
+) error {
+	if len(upgrade.Files) == 0 {
+		return nil
 	}
 	if err := errors.Join(testbed.SleepUntil(ctx, startTime), u.refreshIndexes(ctx, u.timedGeneration())); err != nil {
 		return err

@@ -74,7 +74,7 @@ func (m MachineResult) computeLimit() time.Duration {
 // finished, and a line for each of the slowest machines.
 func (r *Report) FormatPhases() string {
 	machines := slices.DeleteFunc(slices.Clone(r.Machines), func(machine MachineResult) bool {
-		return machine.Error != "" || machine.PackageBytes == 0
+		return machine.Error != "" || machine.PackageBytes == 0 || len(machine.Samples) == 0
 	})
 	if len(machines) == 0 {
 		return ""
