@@ -137,6 +137,7 @@ The last column names what a later entry replaces.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [expected-failures](expected-failures.md) | A test for each known issue; two tests that timed out | |
 | [replaced-tests-after-0.2.1](replaced-tests-after-0.2.1.md) | The check of every replaced test | |
 | [independent-checks](independent-checks.md) | Attempts to break holds, fallback, replicas and guides | |
 | [cost-of-0.2.1](cost-of-0.2.1.md) | What the fixes of 0.2.1 cost | |

@@ -160,3 +160,4 @@ Two further mutants passed the scheduler's tests: a standing grant withheld a vo
 
 **`TestStormKeepsItsServerBytesWhenAllTrackersRestart` is weak.** It fails without the restart, but passes without the deferral of leases,
 without the retry time, and without the early reconnection of a waiting client. Its 40 peers stay within 1.5 times the bytes in each case.
+[A later test](expected-failures.md#the-restart-of-all-trackers) detects the first and the third.
