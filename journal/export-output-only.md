@@ -66,3 +66,7 @@ the comparison with the catalog (8%), and the collection.
 
 **Roofline.** 1,200 files are downloaded and committed (320 µs each for the file, 0.1 s for hashing 40 MB: 0.5 s), and linked
 and unlinked in two trees (44 µs: 0.1 s). One `lstat` of each file adds 0.2 s. That is 0.8 CPU s at 60,000 files, and 3.6 at 300,000.
+
+**A later profile** of seven switches at a load of 200 (4.3 CPU s each) has no large item: the `lstat` pass takes 20%, the comparison with the catalog 10%, the collection 8%,
+`fsync` 8% and the new links 7%. Two other orders of that pass gained nothing. For 90,000 files with one directory for each package, the map's order took 0.34 to 0.38 s,
+sorted paths 0.37 to 0.41 s, and sorted paths with a descriptor for each directory 0.56 to 0.57 s. With 256 directories, all three took 0.28 to 0.41 s.

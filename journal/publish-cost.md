@@ -85,3 +85,44 @@ The whole archive with all changes, in one run on the idle machine:
 
 What remains is to send the replicas the piece hashes, so that they compute one hash instead of two, and to skip the origin's verification of pieces that a replica verifies anyway.
 The second contradicts P1 as it is worded.
+
+## A third attempt, from a profile
+
+`perf` sampled the origin through five 2% publishes of the whole archive, at a load of 200. The mean change was 1.7 GB, and the mean publish took 22.4 s of processor time.
+
+| Part | Processor s | Roofline |
+|---|---|---|
+| Encrypting and sending two copies | 4.3 | 2.0: 1.1 of AES-GCM, and the socket's copy |
+| Import | 4.0 | 3.0: 2.3 of SHA-256, and one read |
+| Reading and verifying the pieces to send | 3.0 | 0.7: one read and a checksum |
+| Sync, and the read after it | 1.8 | 0.7 |
+| Compressing `Packages`; its patch | 1.7; 0.8 | The same, for this compression level |
+| The two scans | 1.3 | 0.8 for `lstat` |
+| Passes over the catalog and `Packages`: comparison, delta inventory, snapshot, manifest, parsing | 2.0 | They follow the archive. None exceeds 0.6 s. |
+| Go's scheduler and collector, and the rest | 3.5 | |
+
+The first six rows' rooflines add up to 9.7 s, so **10 s is out of reach** on this machine for changes of this size. The profile showed two mistakes:
+
+- Change 8 did not do what it claimed. After its first flush, net/http copies a body straight to the connection, in writes of 32 KiB.
+- A file of up to 512 KiB has no stored piece hash list. Sending it first rebuilt that list, which made three SHA-256 passes after the import's two.
+
+The first publish of `publish-time --packages 1200 --size 1800MB --updates 1`, on idle 32 cores, in alternation. Each row includes those above it.
+
+| Change | First package, s | Origin's processor s |
+|---|---|---|
+| Before | 4.18, 4.31, 4.38, 4.08, 4.36 | 15.1, 15.2, 15.0, 15.3, 15.0 |
+| 11. The import keeps each piece hash list, and records the keyed checksums with which the store checks repeated reads | 4.38, 4.22, 4.06 | 15.2, 13.6, 14.0 |
+| 12. Bodies are written, and small pieces read, in chunks of 256 KiB | 4.29, 3.99, 4.23, 4.06, 4.17, 4.05 | 12.8, 12.8, 13.3, 12.7, 13.0, 12.3 |
+| The same, with 8 cores for each replica instead of 2 | 2.17, 2.20, 2.04 | 14.4, 14.7, 13.8 |
+
+The machine's very first run, of the earlier version, took 5.46 s and 31.9 processor seconds, and is left out. In the first run of change 11 one replica fell behind the shared
+chunks, and the origin read 0.9 GB more. **The time is the replicas'**: they need 3.7 processor seconds for each GB, and with more cores it halves.
+In the whole archive at a load of over 100, the gain was within the noise: 21.6, 22.8 and 29.9 s for 1.5, 1.4 and 2.7 GB.
+
+| Option | Why it was dropped |
+|---|---|
+| Loading a piece hash list only when a checksum is unknown | Built. It only moved the rebuild of small lists to after the commit, where the archive's `.pkgswarm/` needs them. |
+| Checksums for every import | Built. A replica, which sets the time, would spend 0.13 s for each GB on checksums that it does not use. |
+| Keeping a file open until its sync, instead of reading it again | Not built. It would cut the reads to 2.2 to 2.5 times the change, and no writeback error could be lost. But a copy that changed before its commit would count toward the majority. |
+| Sending from the import's read, or counting the read for the copy as the one after the sync | Not built. The commit of an import would wait for a replica. |
+| Copying to one replica first, on a slow link | Not built. It saves at most 3.6 s of the 1,000-peer storm's 36.6 s. The second copy would then share the origin's link with the first requests, one of three servers would lack the files, and a slow first replica would cost its detection time. |
