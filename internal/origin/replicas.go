@@ -115,7 +115,14 @@ func (p *publication) waitForReplicas(ctx context.Context, head index.Head, entr
 		Parent: p.catalog.Generation(), Generation: head.Generation, Blobs: listBlobs(head.Objects()),
 	}
 	for _, entry := range entries {
-		change.Blobs = appendEntryBlobs(change.Blobs, entry)
+		for _, patch := range entry.Patches {
+			change.Blobs = append(change.Blobs, patch.Blob)
+		}
+	}
+	// A patch or an object of an earlier generation may be lost. The loss of a file must fail the publish.
+	change.Blobs = slices.DeleteFunc(change.Blobs, func(blob index.Blob) bool { return !p.store.IsComplete(blob.SHA256) })
+	for _, entry := range entries {
+		change.Blobs = append(change.Blobs, entry.Blob)
 	}
 	return p.replicaCopy.WaitForMajority(ctx, change, newCopyProgress(p.reportProgress))
 }

@@ -89,7 +89,7 @@ func (s *Set) queueContents(hashes []index.Hash) {
 
 // WaitForMajority returns nil once a majority of the origin and the replicas durably has change, and every live and
 // retained file of its parent. The replicas then keep change until a generation at least as high is committed.
-// If the origin loses a blob of change meanwhile, the error wraps [store.ErrMissing].
+// If the origin lacks or loses a blob of change, the error wraps [store.ErrMissing].
 func (c *Copy) WaitForMajority(ctx context.Context, change Change, onProgress func(Status)) error {
 	s := c.set
 	c.stopWatch()
@@ -97,10 +97,6 @@ func (c *Copy) WaitForMajority(ctx context.Context, change Change, onProgress fu
 	if len(s.config.States.Roster().Replicas) == 0 {
 		return nil
 	}
-	// A patch or an object of an earlier generation may be lost.
-	change.Blobs = slices.DeleteFunc(slices.Clone(change.Blobs), func(blob index.Blob) bool {
-		return !s.config.Store.IsComplete(blob.SHA256)
-	})
 	version := s.config.Source.ReadCatalogVersion()
 	if version.Generation = change.Generation; change.Generation != change.Parent {
 		c.change = &change

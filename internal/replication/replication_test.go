@@ -177,6 +177,18 @@ func TestPublishFailsIfItsNewFileIsCorruptAtTheOrigin(t *testing.T) {
 	testcheck.RequireError(t, o.publishBlobs(blobs), store.ErrMissing)
 }
 
+func TestPublishFailsIfItsNewFileIsTruncatedBeforeTheCopy(t *testing.T) {
+	t.Parallel()
+	swarm, replicas := newTestSwarm(t, 1)
+	o := startTestOrigin(t, swarm, longTimeout)
+	blobs := o.storeBlobs(1, 2)
+	path := o.store.FormatPath(blobs[1].SHA256)
+	testcheck.RequireNoError(t, os.Chmod(path, 0o600))
+	testcheck.RequireNoError(t, os.Truncate(path, blobs[1].Size-1))
+	replicas[0].start()
+	testcheck.RequireError(t, o.publishBlobs(blobs), store.ErrMissing)
+}
+
 func TestUndecidedPublishSurvivesARestartAndAnotherOriginUntilALaterGeneration(t *testing.T) {
 	t.Parallel()
 	swarm, replicas := newTestSwarm(t, 1)
