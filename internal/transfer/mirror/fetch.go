@@ -40,8 +40,9 @@ type fetch struct {
 	hasTransientFailure bool
 	hasBusyServer       bool
 	hasPendingServer    bool
-	hasDenial           bool
 	hasPlainHTTPServer  bool
+	// denyingServers are the content servers that have said that they lack the file.
+	denyingServers []*server
 }
 
 // resumableServer is a server whose transfer failed after progress, or was slow.
@@ -189,20 +190,29 @@ func (f *fetch) addFailure(target *server, err error) {
 	f.hasPlainHTTPServer = f.hasPlainHTTPServer || errors.Is(err, errPlainHTTP)
 	f.hasBusyServer = f.hasBusyServer || isBusyStatus(err) && !isFilePending(err) || errors.Is(err, ErrBusy)
 	isDenial := isFilePending(err) || errors.Is(err, ErrNotFound) && !isBlocked && !errors.Is(err, errPlainHTTP)
-	f.hasDenial = f.hasDenial || isDenial && f.Source == ContentServers
+	if isDenial && f.Source == ContentServers && !slices.Contains(f.denyingServers, target) {
+		f.denyingServers = append(f.denyingServers, target)
+	}
+}
+
+// isDenied reports whether the content servers that may still have the file are no majority.
+func (f *fetch) isDenied() bool {
+	f.pool.mutex.Lock()
+	defer f.pool.mutex.Unlock()
+	return len(f.denyingServers) > 0 && 2*len(f.denyingServers) >= len(f.pool.servers[ContentServers])
 }
 
 // describeFailures returns the error of a fetch for which every server has failed.
 func (f *fetch) describeFailures() error {
-	err := ErrUnavailable
+	err, isDenied := ErrUnavailable, f.isDenied()
 	if !f.hasTransientFailure && f.hasPendingServer {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrPending)
 	} else if !f.hasTransientFailure {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrNotFound)
-	} else if f.hasBusyServer {
+	} else if f.hasBusyServer || f.hasPendingServer && !isDenied {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrBusy)
 	}
-	if f.hasDenial && f.hasTransientFailure {
+	if isDenied && f.hasTransientFailure {
 		err = fmt.Errorf("%w: %w", err, ErrDenied)
 	}
 	if f.hasPlainHTTPServer {

@@ -19,8 +19,8 @@ var (
 	ErrBusy = errors.New("server is busy")
 	// ErrPending wraps ErrBusy. It replaces that if every server lacks the content, and one may still get it.
 	ErrPending = fmt.Errorf("%w restoring the content", ErrBusy)
-	// ErrDenied accompanies ErrUnavailable if one content server lacks the content, and another fails or is busy.
-	ErrDenied = errors.New("a content server lacks it")
+	// ErrDenied accompanies ErrUnavailable if at least half of the content servers lack it, and one fails or is busy.
+	ErrDenied = errors.New("no majority of the content servers has it")
 	// ErrTLSRequired accompanies ErrUnavailable if [Request.RequiresTLS] excluded a server, which may have the content.
 	ErrTLSRequired = errors.New("a server without https was not asked")
 	// ErrInterrupted reports a request with [Request.IsInterruptible] that ended after some of its pieces.

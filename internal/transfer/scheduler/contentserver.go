@@ -109,10 +109,10 @@ func (s *Scheduler) moveDownloads(from *contentServer) {
 // handleMissingKey follows the answer of c that it lacks the blob of d. Another server may still have it.
 func (s *Scheduler) handleMissingKey(c *contentServer, d *download) {
 	f := &d.servers
-	f.isDenied = true
 	if !slices.Contains(f.lackingServers, c) {
 		f.lackingServers = append(f.lackingServers, c)
 	}
+	f.isDenied = f.isDenied || 2*len(f.lackingServers) >= len(s.contentServers)
 	f.isMissingAtOrigin = !slices.ContainsFunc(s.contentServers, func(other *contentServer) bool {
 		return !slices.Contains(f.lackingServers, other)
 	})

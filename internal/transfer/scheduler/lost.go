@@ -3,17 +3,18 @@ package scheduler
 import "slices"
 
 // Other downloads extend the timeouts of a blob that may be queued at a source. A lost blob is queued nowhere.
+// A majority of the content servers has each acknowledged blob, so a denial by fewer than half only shows their lag.
 
 // sourcelessTimeout is the time without a peer source after which an awaited download asks a content server's
 // session for its blob. That session sends each piece once, so the question costs no second copy.
 const sourcelessTimeout = 2 * maxFallbackDelay
 
-// HandleServerDenial reports, before the result of request, that a content server lacks its blob while another fails.
+// HandleServerDenial reports, before the result of request, that half of the content servers lack its blob.
 func (s *Scheduler) HandleServerDenial(request *ServerRequest) {
 	request.download.servers.isDenied = true
 }
 
-// isLost reports whether a content server has denied the blob of d, and no other source may have it queued.
+// isLost reports whether half of the content servers have denied the blob of d, and no source may have it queued.
 // A server that fails or is in backoff is no such source.
 func (s *Scheduler) isLost(d *download) bool {
 	f := &d.servers

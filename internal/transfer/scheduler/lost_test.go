@@ -20,6 +20,8 @@ type lostBlobCase struct {
 	deniesOverHTTP, deniesInSession bool
 	// hasOfferer adds a neighbor that offers the blob once. isOffererRemoved ends its session.
 	hasOfferer, isOffererRemoved bool
+	// hasThirdServer adds a content server that fails, so that the replica's denial is that of a minority.
+	hasThirdServer bool
 	// expectedLimit is the latest end, or zero if the download must not end.
 	expectedLimit time.Duration
 }
@@ -30,6 +32,10 @@ func (c lostBlobCase) measureFailureTime() time.Duration {
 	other := index.Blob{Key: 500, Size: 20_000 * index.MinPieceSize}
 	r := newRecorder()
 	r.SetContentServers([]ContentServerID{0, 1})
+	if c.hasThirdServer {
+		r.SetContentServers([]ContentServerID{0, 1, 2})
+		r.HandleContentServerFailure(2)
+	}
 	r.AddContentServerSession(replicaID, 1)
 	r.HandleContentServerFailure(0)
 	r.start(Download{Blob: other, HasPieceHashes: true}, discovery.FileReply{HolderCount: 1, OriginAccess: true})
@@ -89,6 +95,7 @@ func TestOtherDownloadsDelayTheFailureOnlyOfABlobThatMayBeQueued(t *testing.T) {
 			c.deniesOverHTTP, c.deniesInSession, c.expectedLimit = false, false, 0
 		},
 		"queued in session": func(c *lostBlobCase) { c.deniesInSession, c.expectedLimit = false, 0 },
+		"lagging replica":   func(c *lostBlobCase) { c.hasThirdServer, c.deniesOverHTTP, c.expectedLimit = true, false, 0 },
 		"holder":            func(c *lostBlobCase) { c.reply.HolderCount, c.expectedLimit = 1, 0 },
 		"offerer":           func(c *lostBlobCase) { c.hasOfferer, c.expectedLimit = true, 0 },
 		"mirror busy":       func(c *lostBlobCase) { c.mirrorResult, c.expectedLimit = ServerBusy, 0 },
