@@ -8,4 +8,7 @@
   apt 2.6 and 3.0 installed a package whose withdrawal the mirror on the same host listed.
 - **Fix:** One `apt-helper` for each URL. This code also runs under a low process limit, so one `timeout` covers all of them, and `xargs`
   starts them: it waits for a child when `fork` fails, where the shell would exit. Each URL takes two processes.
-- **Tests:** `withdrawal/hung-archive-hides-no-withdrawal.py` and `withdrawal/hung-server-hides-no-withdrawal.py`.
+- **Third fix:** With a mirror list and 16 processes, two concurrent helpers left none for their methods, so both failed and apt fetched the package.
+  A pass that fails without a timeout is now repeated for the missing lists, one at a time.
+- **Limit:** After each refusal apt tries the list's next mirror, whose method keeps four processes. Seven mirrors exhaust a limit of 32, but not one of 64.
+- **Tests:** `withdrawal/process-limit-hides-no-withdrawal.py`, `withdrawal/hung-archive-hides-no-withdrawal.py` and `withdrawal/hung-server-hides-no-withdrawal.py`.

@@ -54,12 +54,21 @@ create_output_directory() {
 	return 1
 }
 
-# print_list_downloads prints the URL of each of one archive's lists, and a path in output_directory, one on each line.
+# print_list_downloads prints the URL and the path of each of one archive's lists that output_directory lacks.
 print_list_downloads() {
 	while IFS= read -r url; do
 		list_count=$((list_count + 1))
-		printf '%s\n' "$url" "$output_directory/$list_count"
+		[ -e "$output_directory/$list_count" ] || printf '%s\n' "$url" "$output_directory/$list_count"
 	done <"$copy_directory/@LIST_URLS@"
+}
+
+# download_lists PROCESS_COUNT downloads the missing lists, at most PROCESS_COUNT at a time. 0 is no limit.
+# Each URL has its own apt-helper, because that has one queue for all ports of a host, which a hung server blocks.
+download_lists() {
+	# shellcheck disable=SC2086 # Each line is one option.
+	for_each_archive print_list_downloads |
+		PKGSWARM_USE_STOCK_METHOD=1 timeout 4 xargs -r -d '\n' -n 2 -P "$1" /usr/lib/apt/apt-helper $options \
+			--option=Acquire::Retries=0 --option=Acquire::http::No-Cache=true download-file >&2
 }
 
 # fetch_withdrawals SETTINGS prints the hashes that the servers list, for a machine on which pkgswarm cannot start.
@@ -71,11 +80,8 @@ fetch_withdrawals() (
 	chown _apt "$output_directory"
 	IFS=$newline list_count=0
 	set -f
-	# Each URL has its own apt-helper, because that has one queue for all ports of a host, which a hung server blocks.
-	# shellcheck disable=SC2086 # Each line is one option.
-	for_each_archive print_list_downloads |
-		PKGSWARM_USE_STOCK_METHOD=1 timeout 4 xargs -r -d '\n' -n 2 -P 0 /usr/lib/apt/apt-helper $options \
-			--option=Acquire::Retries=0 --option=Acquire::http::No-Cache=true download-file >&2
+	# Under a low process limit, concurrent helpers leave no process for their methods. 124 is the exit code of a timeout.
+	download_lists 0 || [ $? = 124 ] || download_lists 1
 	set +f
 	for path in "$output_directory"/*; do
 		head -c 1000000 "$path" | grep -xE '[0-9a-f]{64}'
