@@ -120,7 +120,9 @@ func (p *publication) waitForReplicas(ctx context.Context, head index.Head, entr
 		}
 	}
 	// A patch or an object of an earlier generation may be lost. The loss of a file must fail the publish.
-	change.Blobs = slices.DeleteFunc(change.Blobs, func(blob index.Blob) bool { return !p.store.IsComplete(blob.SHA256) })
+	change.Blobs = slices.DeleteFunc(change.Blobs, func(blob index.Blob) bool {
+		return !p.store.IsComplete(blob.SHA256)
+	})
 	for _, entry := range entries {
 		change.Blobs = append(change.Blobs, entry.Blob)
 	}

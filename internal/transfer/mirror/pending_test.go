@@ -57,14 +57,15 @@ func TestDenialBesideAFailingContentServerIsNotBusy(t *testing.T) {
 }
 
 func TestDenialByFewerThanHalfOfTheContentServersIsLag(t *testing.T) {
+	answerPending := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(index.PendingHeader, "1")
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})
 	for denialCount, isDenied := range map[int]bool{1: false, 2: true} {
 		runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 			var serverURLs []string
 			for range denialCount {
-				serverURLs = append(serverURLs, f.startServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-					w.Header().Set(index.PendingHeader, "1")
-					w.WriteHeader(http.StatusServiceUnavailable)
-				})).url)
+				serverURLs = append(serverURLs, f.startServer(answerPending).url)
 			}
 			for len(serverURLs) < 3 {
 				serverURLs = append(serverURLs, f.startServer(mirrortest.HangBeforeHeaders(f)).url)
@@ -72,7 +73,8 @@ func TestDenialByFewerThanHalfOfTheContentServersIsLag(t *testing.T) {
 			f.pool.SetServers(nil, serverURLs)
 			err := f.publishBlob(100).fetchAll(ContentServers)
 			if errors.Is(err, ErrDenied) != isDenied || errors.Is(err, ErrBusy) == isDenied {
-				t.Errorf("%d of 3 denials: expected denied %t and busy %t, actual %v", denialCount, isDenied, !isDenied, err)
+				t.Errorf("%d of 3 denials: expected denied %t and busy %t, actual %v",
+					denialCount, isDenied, !isDenied, err)
 			}
 		})
 	}

@@ -95,10 +95,12 @@ func TestOtherDownloadsDelayTheFailureOnlyOfABlobThatMayBeQueued(t *testing.T) {
 			c.deniesOverHTTP, c.deniesInSession, c.expectedLimit = false, false, 0
 		},
 		"queued in session": func(c *lostBlobCase) { c.deniesInSession, c.expectedLimit = false, 0 },
-		"lagging replica":   func(c *lostBlobCase) { c.hasThirdServer, c.deniesOverHTTP, c.expectedLimit = true, false, 0 },
 		"holder":            func(c *lostBlobCase) { c.reply.HolderCount, c.expectedLimit = 1, 0 },
 		"offerer":           func(c *lostBlobCase) { c.hasOfferer, c.expectedLimit = true, 0 },
 		"mirror busy":       func(c *lostBlobCase) { c.mirrorResult, c.expectedLimit = ServerBusy, 0 },
+		"lagging replica": func(c *lostBlobCase) {
+			c.hasThirdServer, c.deniesOverHTTP, c.expectedLimit = true, false, 0
+		},
 		"origin overloaded": func(c *lostBlobCase) {
 			c.originResults, c.expectedLimit = []ServerResult{ServerBusy, ServerFailed, ServerFailed}, 0
 		},
