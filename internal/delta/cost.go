@@ -13,9 +13,9 @@ const (
 	costPerCompressedByte   = 145 * time.Nanosecond
 	costPerUncompressedByte = 21 * time.Nanosecond
 	// Every form compresses the kernel modules. The block around them is nearly incompressible, which is faster.
-	costPerModuleByte           = 25 * time.Nanosecond
-	costPerModuleByteOfVersion1 = 52 * time.Nanosecond
-	costPerIncompressibleByte   = 30 * time.Nanosecond
+	costPerModuleByte           = 42 * time.Nanosecond
+	costPerModuleByteOfVersion1 = 77 * time.Nanosecond
+	costPerIncompressibleByte   = 75 * time.Nanosecond
 	// typicalCompressionRatio is the uncompressed size of a block over its compressed size.
 	typicalCompressionRatio = 5
 )
