@@ -95,6 +95,10 @@ func (j *job) abandonPlainForm() error {
 	j.worker, j.lastDelta.needsHints = worker{}, true
 	for _, download := range j.listSegments() {
 		download.markEvictable()
+		// A fetch keeps its first priority. The next one counts the longer rebuild, and so precedes whole parts.
+		if download.countMissingBytes(download.wholeRange()) > 0 {
+			_ = download.stopFetch() // A failure recurs in the next fetch.
+		}
 	}
 	parts := j.describeParts()
 	j.rebuilder.updateState(func() {

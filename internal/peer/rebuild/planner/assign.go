@@ -194,9 +194,13 @@ func (p *Planner) addUnit(
 	return next, endTime
 }
 
-// mayRequestDelta is false if the base of pkg is probably missing, or if rate is so high that the rebuild of total
-// would gain less than a wrong prediction costs.
+// mayRequestDelta is false if the download of total lacks fewer bytes than its delta, if the base of pkg is probably
+// missing, or if rate is so high that the rebuild of total would gain less than a wrong prediction costs.
 func (p *Planner) mayRequestDelta(pkg *Package, total Part, rate float64) bool {
+	// A small part's share of a chain can exceed its size, but a download of it would need a source of the package.
+	if total.MissingBytes < min(total.Size, total.MissingDeltaBytes) {
+		return false
+	}
 	processorRate := float64(p.WorkerCount) * float64(total.Size) / (p.getSpeed(pkg).slowdown * total.Cost.Seconds())
 	return rate <= max(minFastRate, fastRateFactor*processorRate) &&
 		(!pkg.IsBaseUnverified || p.baseFailureCount <= p.baseSuccessCount)

@@ -101,6 +101,15 @@ func (w *windows) admitPackage(pkg *Package, part *Part) bool {
 	return w.remainingBytes[pkg.IsAwaited] > 0 && w.admitOrdered(pkg, part.MissingBytes)
 }
 
+// countWindowBytes returns the room that the requested delta of part takes. A delta that counts in full until its end
+// keeps later ones from delaying it. The order of plain packages does not matter, and their ends would idle the link.
+func (pkg *Package) countWindowBytes(part *Part) int64 {
+	if pkg.IsIndivisible {
+		return part.MissingDeltaBytes
+	}
+	return part.DeltaSize
+}
+
 func (p *Planner) needsBaseProbe(pkg *Package) bool {
 	return p.baseSuccessCount == 0 && pkg.IsBaseUnverified && pkg.IsAwaited && !pkg.MinimizesBytes
 }
@@ -146,9 +155,9 @@ func (p *Planner) requestDeltas(w *windows) {
 			(remainingCost > 0 && w.admitDelta(pkg, part) || pkg.BlocksReader || ignoresWindow)
 		if part.MissingDeltaBytes > 0 && isInWindow {
 			part.Request = RequestDelta
-			requestedCosts[pkg] += part.Cost
+			requestedCosts[pkg] += part.Cost * time.Duration(1+part.ExtraWorkerCount)
 			if !ignoresWindow {
-				w.remainingBytes[pkg.IsAwaited] -= float64(part.DeltaSize)
+				w.remainingBytes[pkg.IsAwaited] -= float64(pkg.countWindowBytes(part))
 			}
 		}
 		remainingCost -= part.Cost

@@ -152,3 +152,49 @@ func TestFastLinkIsNotLeftIdleAfterASlowMeasurement(t *testing.T) {
 		}
 	}
 }
+
+func TestDeltasOfCostlyPartsAreRequestedOneAtATime(t *testing.T) {
+	planner, part := newMeasuredPlanner(2e6), newPart(24e6, 2e6, 4*time.Second)
+	part.ExtraWorkerCount = 1
+	kernel := addPackages(planner, 1, part, part, part, part)[0]
+	for arrivedCount := range 3 {
+		planner.Update(testStartTime, 0)
+		if count := countRequests(planner, RequestDelta); count != 1 {
+			t.Errorf("requested deltas after %d have arrived: expected 1, actual %d", arrivedCount, count)
+		}
+		kernel.Parts[arrivedCount].MissingDeltaBytes = 0
+	}
+}
+
+func TestDeltaIsNotRequestedForASmallerRemainder(t *testing.T) {
+	planner := newMeasuredPlanner(1e6)
+	part := &addPackages(planner, 1, newPart(24e6, 13e6, time.Second))[0].Parts[0]
+	part.MissingBytes = 4e6
+	planner.Update(testStartTime, 50e6)
+	if part.Request != RequestPackage {
+		t.Errorf("request for 4 MB with a delta of 13 MB: expected %d, actual %d", RequestPackage, part.Request)
+	}
+}
+
+func TestSmallPartWithALargerDeltaStartsNoDownload(t *testing.T) {
+	planner := newMeasuredPlanner(1e6)
+	addPackages(planner, 1, newPart(2e3, 50e3, time.Millisecond), newPart(6e6, 100e3, time.Second))
+	planner.Update(testStartTime, 0)
+	if count := countRequests(planner, RequestPackage); count != 0 {
+		t.Errorf("requests for the package: expected 0, actual %d", count)
+	}
+}
+
+func TestEndsOfPlainDeltasLeaveTheWindowToOtherRequests(t *testing.T) {
+	planner, part := newMeasuredPlanner(2e6), newPart(10e6, 1e6, 200*time.Millisecond)
+	part.MissingDeltaBytes = 50e3
+	for _, pkg := range addPackages(planner, 20, part) {
+		pkg.IsIndivisible = true
+	}
+	addPackages(planner, 1, newPart(24e6, 13e6, time.Hour))
+	planner.Update(testStartTime, 0)
+	deltaCount, packageCount := countRequests(planner, RequestDelta), countRequests(planner, RequestPackage)
+	if deltaCount != 20 || packageCount != 1 {
+		t.Errorf("expected requests for 20 deltas and 1 package, actual %d and %d", deltaCount, packageCount)
+	}
+}
