@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -14,6 +15,7 @@ import (
 
 	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/store"
 )
 
 const (
@@ -261,13 +263,28 @@ func (s *synchronizer) uploadBatch(ctx context.Context, _ int, batch []index.Blo
 		return !slices.Contains(missing.Hashes, blob.SHA256)
 	})
 	if len(batch) > 0 {
-		if err := s.client.sendFiles(ctx, s.Store, &s.member.set.reads, batch); err != nil {
+		if err := s.sendIntactFiles(ctx, batch); err != nil {
 			return err
 		}
 		s.member.updateState(func() { s.member.failureCount, s.member.passErr = 0, nil })
 	}
 	s.member.remainingBytes.Add(-size)
 	return nil
+}
+
+// sendIntactFiles omits the files that are damaged at the origin, which are no failure of the replica.
+// The first of them ends the request, so the others are found before it is repeated.
+func (s *synchronizer) sendIntactFiles(ctx context.Context, batch []index.Blob) error {
+	err := s.client.sendFiles(ctx, s.Store, &s.member.set.reads, batch)
+	if !errors.Is(err, store.ErrCorrupt) && !errors.Is(err, store.ErrMissing) {
+		return err
+	}
+	for _, blob := range batch {
+		if err := s.Store.VerifyContent(blob.SHA256); err != nil {
+			return err
+		}
+	}
+	return s.client.sendFiles(ctx, s.Store, &s.member.set.reads, batch)
 }
 
 // splitIntoBatches gives a blob above maxBatchSize a batch of its own.
