@@ -126,3 +126,6 @@ In the whole archive at a load of over 100, the gain was within the noise: 21.6,
 | Keeping a file open until its sync, instead of reading it again | Not built. It would cut the reads to 2.2 to 2.5 times the change, and no writeback error could be lost. But a copy that changed before its commit would count toward the majority. |
 | Sending from the import's read, or counting the read for the copy as the one after the sync | Not built. The commit of an import would wait for a replica. |
 | Copying to one replica first, on a slow link | Not built. It saves at most 3.6 s of the 1,000-peer storm's 36.6 s. The second copy would then share the origin's link with the first requests, one of three servers would lack the files, and a slow first replica would cost its detection time. |
+
+With all changes, `publish-time --packages 300000 --size 1500MB --seed 7` took 42.3, 40.2 and 45.0 processor seconds (target 20) at a load of about 100, and 18.8, 12.1 and 16.7 s
+until the first package. It read 12 times the change, of which 227 of 260 MB are `Packages`.
