@@ -72,11 +72,13 @@ func (c Configuration) ListSourceURIs(ctx context.Context) (uris []string, err e
 	return uris, err
 }
 
-// ListUpgradeURIs returns what "apt full-upgrade" would download if its package lists were those in listsPath.
-func (s System) ListUpgradeURIs(ctx context.Context, listsPath string) ([]string, error) {
+// ListUpgradeURIs returns what "apt full-upgrade" would download if its package lists were those in listsPath,
+// and its cache were archivesPath. apt deletes each package in archivesPath whose size is not the listed one.
+func (s System) ListUpgradeURIs(ctx context.Context, listsPath, archivesPath string) ([]string, error) {
 	arguments := []string{
 		"dist-upgrade", "--print-uris", "-qq", "--allow-downgrades", "--allow-remove-essential",
 		"--allow-unauthenticated", "--option=Dir::State::lists=" + listsPath,
+		"--option=Dir::Cache::archives=" + archivesPath,
 	}
 	// apt includes every phased update if "ischroot -t" succeeds. It also does if it may not inspect process 1,
 	// which root's apt may.

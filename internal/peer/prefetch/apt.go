@@ -85,12 +85,29 @@ func (q AptQuery) Run(ctx context.Context) (Plan, error) {
 	if err := q.createLists(ctx, targets); err != nil {
 		return Plan{}, err
 	}
-	uris, err := q.System.ListUpgradeURIs(ctx, q.ListsDirectory)
+	archivesPath := filepath.Join(q.ListsDirectory, "archives")
+	if err := linkCachedPackages(configuration.ArchivesDirectory(), archivesPath); err != nil {
+		return Plan{}, err
+	}
+	uris, err := q.System.ListUpgradeURIs(ctx, q.ListsDirectory, archivesPath)
 	plan := q.buildPlan(configuration, targets, uris)
 	if len(plan.Paths) > 0 {
 		plan.InstalledSize = aptprotocol.ReadInstalledSizes(q.ListsDirectory).SumSizes(uris)
 	}
 	return plan, err
+}
+
+// linkCachedPackages fills the new directory outputPath with symbolic links to the packages in cachePath. In the cache
+// itself, a query by root would delete the plain packages that a running apt is about to install.
+func linkCachedPackages(cachePath, outputPath string) error {
+	err := os.MkdirAll(filepath.Join(outputPath, "partial"), 0o700)
+	entries, _ := os.ReadDir(cachePath) // An unreadable cache counts as empty.
+	for _, entry := range entries {
+		if name := entry.Name(); err == nil && filepath.Ext(name) == ".deb" {
+			err = os.Symlink(filepath.Join(cachePath, name), filepath.Join(outputPath, name))
+		}
+	}
+	return err
 }
 
 // selectOwnArchive selects the archive of the peer's swarm, or else one whose swarm is unknown and whose gateway
