@@ -27,7 +27,11 @@ const maxNewSwarmAge = time.Minute
 
 // receiveState merges a state that a tracker sent. Only a full disk is no error.
 func (o *origin) receiveState(encodedState []byte) error {
-	err := o.states.Receive(encodedState)
+	return ignoreUnsavedState(o.states.Receive(encodedState))
+}
+
+// ignoreUnsavedState returns nil if err reports only a failed write of the state, which its holder repeats.
+func ignoreUnsavedState(err error) error {
 	if errors.Is(err, index.ErrStateNotSaved) && !errors.Is(err, index.ErrConflictingHead) {
 		return nil
 	}

@@ -45,7 +45,8 @@ func (o *origin) adoptCatalogHead() error {
 		}
 		state = signed
 	}
-	return o.adoptState(state)
+	// A full disk must not stop the start: the catalog keeps the head, and the write is repeated.
+	return errors.Join(ignoreUnsavedState(o.states.Merge(state)), o.applyState())
 }
 
 // checkSigningKey returns an error unless the newest certificate names this origin's key.
@@ -60,14 +61,17 @@ func (o *origin) checkSigningKey() error {
 
 // adoptState stores the newer parts of state, and applies the resulting roster.
 func (o *origin) adoptState(state *index.SignedState) error {
-	err := o.states.Merge(state)
+	return errors.Join(o.states.Merge(state), o.applyState())
+}
+
+func (o *origin) applyState() error {
 	o.adoptionMutex.Lock()
 	defer o.adoptionMutex.Unlock()
 	roster := o.states.Roster()
 	o.mirrors.SetServers(roster.Mirrors, listReplicaURLs(roster))
 	o.exchange.NotifyStateChanged()
 	defer o.lateDeltas.NotifyChange()
-	return errors.Join(err, o.store.Withdraw(roster.Withdrawn))
+	return o.store.Withdraw(roster.Withdrawn)
 }
 
 // runStateLoop applies the states that arrive by gossip.
