@@ -151,3 +151,59 @@ and loopback without delay, on a busy host. Cells are the seconds of four downlo
 f16bded has the same backoff, and took 1.7 s twice without deltas on a similar workload. A fast run of the benchmark may only mean that a mirror synchronized in time.
 The slow runs that remain were not traced. The origin's session also starts with a credit of 32 KiB, which took 0.4 s to grow in one trace.
 The planner still takes a silent source for a slow link.
+
+## What a kernel's machine waits for
+
+In the last run on 100 machines, the 13 slowest all needed a kernel. Their cores were idle for the first 6 to 8 s, and the downlinks of eight of them for the last 3 to 6 s.
+Traces of the plan, from 30 and 50 machines in namespaces with seed 11, showed five causes:
+
+1. The deltas of three parts were requested at once. The first was complete after 12 s, with the other two.
+2. The estimate for the kernel was 22 CPU s, and the rebuild takes 36. The processor got parts that the network then took over.
+3. A part that was partly downloaded went back to the processor, with 22 MB missing and a delta of 11. In the model that also happened with 4 MB missing.
+4. The kernel's patch kept the priority of its first request, which assumed a plain rebuild of 2 to 6 s. Behind whole parts, 1.4 MB took over 12 s.
+5. Nearly complete plain deltas counted in full toward the window, so the link ran at a third of its rate for 5 s, and the measured rate fell with it.
+
+The host had a load of 150 to 380, so I compared variants in a model: the real planner, the kernel's real parts, 25 to 135 MB of plain packages, and a link that
+reaches its rate after 7 to 14 s. It has no priorities between machines, so it cannot show cause 4. Cells are the mean wait and the 85th percentile in seconds, and MB.
+
+| Variant, 100 draws | Installation |
+|---|---|
+| Before | 29.1 / 33.0, 58 |
+| The measured cost (2) | 29.4 / 33.1, 57 |
+| One part's delta at a time (1) | 29.5 / 32.8, 57 |
+| No delta for a smaller remainder (3) | 28.8 / 31.6, 60 |
+| These three | 28.5 / 30.8, 55 |
+| **These, and only missing bytes in the window (5)** | 28.5 / 30.8, 56 |
+| Not kept: the three, and no further delta while a part waits for the workers | 28.4 / 30.2, 52 |
+| Not kept: that, and the network helps after 15 s instead of 30 | 26.5 / 30.2, 64 |
+| Not kept: that without the 15 s, and kernel parts before plain packages | 28.3 / 30.4, 53 |
+
+- Causes 1 and 2 gain nothing alone, and the model shows no gain for cause 5, which only the traces support.
+- Holding deltas back left a real machine's link idle for 4 s with a stale rate. Helping earlier takes bytes from full uplinks, and does not move the slowest machines.
+- With 40 draws, never assigning a part whose delta is over half its size gave 29.6 s instead of 29.4, with 13% more bytes.
+- The kept variant changes a kernel's download-only wait from 38.9 to 37.3 s, with 77 instead of 71 MB. Without a kernel it changes neither client by more than 1%.
+
+Real runs with 30 machines, one after another, followed the host's load: the four machines with over 100 MB took 34.2, 36.6 and 29.6 s before, and 32.6 and 32.0 s after.
+Two pairs therefore ran at the same time. Cells are before / after.
+
+| Pair | p50, s | Mean of those four, s | Maximum, s | Received | Servers, MB |
+|---|---|---|---|---|---|
+| 1 | 15.7 / 16.8 | 41.9 / 41.1 | 49.4 / 43.9 | 30.7 / 29.7% | 57 / 77 |
+| 2 | 16.2 / 17.4 | 36.0 / 34.3 | 42.9 / 36.9 | 28.3 / 26.9% | 47 / 75 |
+
+The median and the servers pay for the maximum; in the sequential runs the servers sent 34 to 57 MB before, and 52 and 57 after. A download-only pair saturated the host:
+its medians were over 60 s, and its maximum was 102 s before and 120 s after, on a machine whose peer received nothing for its first 8 s.
+
+## The 1 Gbit/s case
+
+With seed 9451 and the download client, five runs each on a loaded host: where the mirror had synchronized, `auto` took 1.30 and 1.42 s and `off` 1.08 and 1.15.
+Where the origin supplied the files, `auto` took 2.04 to 2.61 s and `off` 2.31 to 2.88. The earlier "four times as slow" had compared the origin with a mirror, and included the backoff.
+
+The planner's own fault remains. After a mirror had sent 300 kB/s for 2.5 s and then became fast, an upgrade took 14.5 s, with f16bded 19.4 s, and with stock apt 2.7 s.
+An idle link is never measured again. A probe of 1 MiB for each upgrade would cost a storm's median machine 3 points of its bytes, from servers, so it is an expected failure instead.
+
+## The release on 100 machines
+
+The question for separate machines: do the final planner's ratios to f16bded hold on seeds that nothing was tuned on? One host has the cores for 16 machines, and
+gives each six times its share of the servers. It needs 100 machines with 2 cores and 3 servers. Seeds 9501 to 9503 were fixed in advance. None of them has a kernel,
+which is the case that missed, so 9506 is added as the next seed that has one.
