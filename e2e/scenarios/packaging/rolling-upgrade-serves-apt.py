@@ -1,0 +1,165 @@
+#!/usr/bin/env python3
+"""P4, P6, P8: a swarm of the previous release is upgraded in the changelog's order, while apt keeps upgrading.
+
+Trigger: during publishes with deltas and withdrawals, each tracker, the origin, an exporting peer and two of three machines get
+this release. Two replicas are added and removed, and every node then gets the previous release again.
+Expected: every run of apt succeeds with intact files, no machine installs a withdrawn package, upgraded machines use deltas,
+and the replicas store the files of both releases. The control keeps the previous release.
+"""
+# slow
+from lib import IS_CONTROL
+
+import os
+import threading
+import time
+
+from lib.archive import compute_hash
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.mirror import Mirror
+from lib.network import allocate_address
+from lib.package import build_package
+from lib.plain import PlainSite, build_application
+from lib.process import run_command, start_thread
+from lib.replica import list_unstored_paths, wait_for_copies
+
+RELEASED_BINARY = os.environ["PKGSWARM_RELEASED_BINARY"]
+STEP_TIMEOUT_S = 120
+
+
+class Publisher:
+    """version and withdrawn_name change once the mirror has them. contents has each published version of "alpha"."""
+
+    def __init__(self, site):
+        self.site, self.origin = site, site.cluster.origin
+        self.version, self.withdrawn_name, self.contents, self.harmful_packages = 0, None, {}, []
+
+    def publish_version(self):
+        directory, version = self.site.cluster.directory, self.version + 1
+        package = build_application(directory, "alpha", str(version))
+        self.harmful_packages.append(build_package(directory, f"harmful{version}", "1", {}))
+        self.write_suite([package, *self.harmful_packages])
+        wait_until(self.site.cluster.publish_once, "publish acknowledged", STEP_TIMEOUT_S)
+        wait_until(lambda: self.origin.run_command("withdraw", self.harmful_packages[-1].archive_path), "withdrawal", STEP_TIMEOUT_S)
+        for options in ("--exclude=InRelease", "--exclude=.pkgswarm"), ():
+            wait_until(lambda: not run_command("rsync", "-ac", *options, f"{self.site.archive.directory}/", self.site.mirror.directory), "rsync")
+        self.contents[package.archive_path] = package.file_path.read_bytes()
+        self.version, self.withdrawn_name = version, f"harmful{version}"
+
+    def write_suite(self, packages):
+        """Adds by-hash indexes, without which an update fails during a synchronization of the mirror."""
+        suite_directory = self.site.archive.directory / "dists/stable"
+        self.site.write_signed_suite(self.site.archive.directory, packages)
+        index_directory = suite_directory / "main/binary-amd64"
+        (index_directory / "by-hash/SHA256").mkdir(parents=True, exist_ok=True)
+        for content in [path.read_bytes() for path in index_directory.iterdir() if path.is_file()]:
+            (index_directory / "by-hash/SHA256" / compute_hash(content)).write_bytes(content)
+        (suite_directory / "Release").write_text("Acquire-By-Hash: yes\n" + (suite_directory / "Release").read_text())
+        self.site.archive.key.sign_suite(self.site.archive.directory)
+
+
+class Desktop:
+    def __init__(self, site, publisher, release):
+        self.site, self.publisher, self.lock, self.version = site, publisher, threading.Lock(), 0
+        self.machine = site.create_machine(release)
+        self.peer = site.start_peer("--deltas", "always", "--dpkg-status", self.machine.root / "var/lib/dpkg/status")
+        self.install_binary(RELEASED_BINARY)
+
+    def install_binary(self, binary_path):
+        """Follows the package's scripts: apt gets the binary first, and can run before the peer has restarted."""
+        with self.lock:
+            self.site.mount_file_system(self.machine.root / "usr/bin/pkgswarm", "--bind", binary_path)
+            self.machine.enable_peer(self.peer)
+            self.is_upgraded = binary_path != RELEASED_BINARY
+
+    def upgrade_packages(self):
+        with self.lock:
+            version, withdrawn_name = self.publisher.version, self.publisher.withdrawn_name
+            self.machine.require_success("apt-get update --error-on=any && apt-get --yes install alpha")
+            differences, installed_version = self.machine.require_success("dpkg --verify alpha"), int(self.machine.get_installed_version("alpha"))
+            assert "/usr/lib" not in differences, differences
+            # The previous release's method may use a peer that has not learned the last publish or withdrawal yet.
+            assert installed_version >= (version if self.is_upgraded else self.version), f"expected {version}, actual {installed_version}"
+            result = self.machine.run_script(f"apt-get --yes install {withdrawn_name if self.is_upgraded else 'harmful1'}")
+            assert result.returncode and "withdrawn" in result.output, result.output
+            self.version = installed_version
+
+
+def replace_binary(node, binary_path):
+    node.stop_process()
+    node.binary_path = binary_path
+    node.start_process()
+    if node.role == "tracker":
+        node.wait_for_status("voting", True)
+
+
+def check_promise():
+    mirror, failures, has_ended = Mirror(), [], threading.Event()
+
+    def repeat_function(function):
+        try:
+            while not has_ended.is_set():
+                function()
+        except Exception as error:
+            failures.append(f"after {step}: {error!r}")
+
+    def wait_for_upgrades():
+        """The publish after the next one has started after this call."""
+        version = publisher.version + 2
+        wait_until(lambda: failures or min(desktop.version for desktop in desktops) >= version, f"upgrades after {step}", STEP_TIMEOUT_S)
+
+    def replace_binaries(binary_path, nodes):
+        nonlocal step
+        for node in nodes:
+            step = f"{node.name} got {binary_path}"
+            for desktop in desktops:
+                if desktop.peer is node:
+                    desktop.install_binary(binary_path)
+                    wait_for_upgrades()
+            replace_binary(node, binary_path)
+            wait_for_upgrades()
+
+    with start_cluster([mirror.url], ("--retained-generations", 1000), binary_path=RELEASED_BINARY) as cluster:
+        site, step = PlainSite(cluster, mirror), "the start"
+        cluster.binary_path = cluster.tested_binary_path
+        publisher = Publisher(site)
+        publisher.publish_version()
+        cluster.binary_path = RELEASED_BINARY
+        exporter = cluster.start_exporter()
+        desktops = [Desktop(site, publisher, release) for release in ("bookworm", "trixie", "trixie")]
+        cluster.binary_path = cluster.tested_binary_path
+        publishing = start_thread(repeat_function, lambda: (time.sleep(0.5), publisher.publish_version()))
+        threads = [publishing, *(start_thread(repeat_function, desktop.upgrade_packages) for desktop in desktops)]
+        wait_for_upgrades()
+        nodes = [] if IS_CONTROL else [*cluster.trackers, cluster.origin, exporter, desktops[0].peer, desktops[1].peer]
+        replace_binaries(cluster.tested_binary_path, nodes)
+        if not IS_CONTROL:
+            step = "the addition of replicas"
+            for name in "replica0", "replica1":
+                key_path = cluster.directory / f"{name}.key"
+                replica = cluster.create_replica(name, allocate_address(), key_path)
+                arguments = "roster", "add-replica", replica.address, "--key", key_path
+                cluster.origin.try_command(*arguments)  # This creates the key, and fails for the first replica.
+                cluster.replicas.append(replica.start_process())
+                if len(cluster.replicas) == 1:
+                    cluster.origin.run_command(*arguments)
+            wait_for_copies(cluster, 3)
+            wait_for_upgrades()
+            retained_contents = dict(publisher.contents)
+            for replica in cluster.replicas:
+                wait_until(lambda: not list_unstored_paths(replica, retained_contents), f"{replica.name} has the retained files")
+            for desktop in desktops[:2]:
+                wait_until(lambda: failures or desktop.peer.get_status().get("plain_package_total"), "a delta used", STEP_TIMEOUT_S)
+            step = "the removal of replicas"
+            cluster.change_roster("remove-replica", *(replica.address for replica in cluster.replicas))
+            replace_binaries(RELEASED_BINARY, reversed(nodes))
+        has_ended.set()
+        for thread in threads:
+            thread.join()
+        exporter.wait_for_export(cluster.origin.get_status()["generation"])
+        failures += [f"{node.name}: {line}" for node in cluster.nodes for line in node.find_log_lines("damaged|panic")]
+        failures += [f"conflicts: {alerts}"] if (alerts := cluster.list_alerts()) else []
+        return not failures, f"{publisher.version} publishes; failures: {failures}"
+
+
+run_check(check_promise)
