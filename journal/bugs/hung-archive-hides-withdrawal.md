@@ -10,5 +10,8 @@
   starts them: it waits for a child when `fork` fails, where the shell would exit. Each URL takes two processes.
 - **Third fix:** With a mirror list and 16 processes, two concurrent helpers left none for their methods, so both failed and apt fetched the package.
   A pass that fails without a timeout is now repeated for the missing lists, one at a time.
-- **Limit:** After each refusal apt tries the list's next mirror, whose method keeps four processes. Seven mirrors exhaust a limit of 32, but not one of 64.
+- **Fourth fix:** After each refusal apt tries the list's next mirror, whose method keeps four processes. Seven mirrors exhausted a limit of 32, and a failed
+  `fork` read as "not withdrawn", even for a saved withdrawal. The saved list and the search now use only builtins, and a fetch that cannot fork fails the download.
+  apt waits forever for a method that exits before its capabilities, so one that cannot fork now prints them first.
+- **Cost:** With room for the method but none for the check, other packages fail too.
 - **Tests:** `withdrawal/process-limit-hides-no-withdrawal.py`, `withdrawal/hung-archive-hides-no-withdrawal.py` and `withdrawal/hung-server-hides-no-withdrawal.py`.

@@ -20,7 +20,13 @@ for_each_archive() {
 
 has_hold_marker() { [ -e "$record_directory/@HOLD_MARKER@" ]; }
 is_record_a_copy() { [ "$record_directory" != "$state_directory" ]; }
-print_withdrawn_list() { cat "$record_directory/@WITHDRAWN_LIST@" 2>/dev/null; }
+
+# print_withdrawn_list starts no process, because a failed fork would look like an empty list.
+print_withdrawn_list() {
+	while IFS= read -r entry || [ -n "$entry" ]; do
+		printf '%s\n' "$entry"
+	done <"$record_directory/@WITHDRAWN_LIST@"
+} 2>/dev/null
 
 is_on_hold() { for_each_archive has_hold_marker; }
 
@@ -47,7 +53,7 @@ print_saved_withdrawals() { for_each_archive print_withdrawn_list; }
 # The working directory receives the files of "apt-get download", so it is writable if no other one is.
 create_output_directory() {
 	for parent in '@CACHE_DIRECTORY@' /dev/shm "${TMPDIR:-/tmp}" "$PWD"; do
-		directory=$(mktemp -d -p "$parent") || continue
+		directory=$(exec mktemp -d -p "$parent") || continue
 		printf '%262144s' '' >"$directory/probe" && rm "$directory/probe" && printf '%s\n' "$directory" && return
 		rm -rf "$directory"
 	done
@@ -64,33 +70,54 @@ print_list_downloads() {
 
 # download_lists PROCESS_COUNT downloads the missing lists, at most PROCESS_COUNT at a time. 0 is no limit.
 # Each URL has its own apt-helper, because that has one queue for all ports of a host, which a hung server blocks.
+# It replaces the calling subshell, which saves a process, and prints the helpers' messages.
 download_lists() {
+	export LC_ALL=C PKGSWARM_USE_STOCK_METHOD=1
+	downloads=$(for_each_archive print_list_downloads)
+	[ -n "$downloads" ] || exit 0
 	# shellcheck disable=SC2086 # Each line is one option.
-	for_each_archive print_list_downloads |
-		PKGSWARM_USE_STOCK_METHOD=1 timeout 4 xargs -r -d '\n' -n 2 -P "$1" /usr/lib/apt/apt-helper $options \
-			--option=Acquire::Retries=0 --option=Acquire::http::No-Cache=true download-file >&2
-}
+	exec timeout 4 xargs -d '\n' -n 2 -P "$1" /usr/lib/apt/apt-helper $options --option=Acquire::Retries=0 \
+		--option=Acquire::http::No-Cache=true download-file <<-END
+		$downloads
+	END
+} 2>&1
 
 # fetch_withdrawals SETTINGS prints the hashes that the servers list, for a machine on which pkgswarm cannot start.
 # They are not signed, so they may only refuse a file. SETTINGS has a line NAME=VALUE for each setting of apt.
+# It fails if the limit on processes has prevented a request.
 fetch_withdrawals() (
 	options=$(printf '%s\n' "$1" | sed -nE '/%|=$/d; s/^(Acquire::|APT::Sandbox::|Dir=|Dir::Etc)/--option=&/p')
-	output_directory=$(create_output_directory) || exit
+	output_directory=$(create_output_directory) || exit $(($? != 1)) # A failed fork has another exit code than 1.
 	trap 'rm -rf "$output_directory"' EXIT
 	chown _apt "$output_directory"
 	IFS=$newline list_count=0
 	set -f
 	# Under a low process limit, concurrent helpers leave no process for their methods. 124 is the exit code of a timeout.
-	download_lists 0 || [ $? = 124 ] || download_lists 1
+	messages=$(download_lists 0) || [ $? = 124 ] || messages=$(download_lists 1)
 	set +f
 	for path in "$output_directory"/*; do
 		head -c 1000000 "$path" | grep -xE '[0-9a-f]{64}'
 	done
+	case $messages in
+	*[Cc]'annot fork'* | *'Failed to fork'* | *'fork system call failed'* | *': fork: '*) exit 1 ;;
+	esac
+	exit 0
 ) 2>/dev/null
 
 # find_withdrawal HASH WITHDRAWALS sets refusal to the text for apt, or fails if no line of WITHDRAWALS has HASH.
+# It starts no process either.
 find_withdrawal() {
-	entry=$(printf '%s\n' "$2" | grep -a -m 1 "^$1") || return
+	case $newline$2 in
+	*"$newline$1"*) ;;
+	*) return 1 ;;
+	esac
+	saved_separators=$IFS IFS=$newline
+	set -f
+	for entry in $2; do
+		[ "${entry#"$1"}" = "$entry" ] || break
+	done
+	set +f
+	IFS=$saved_separators
 	reason=${entry#"$1"}
 	[ "$reason" != ' ""' ] || reason=''
 	refusal="the publisher has withdrawn this file${reason:+:}$reason"

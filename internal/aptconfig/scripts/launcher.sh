@@ -26,14 +26,18 @@ filter_requests() {
 		'Filename: '*/archives/partial/*) is_in_cache=1 ;;
 		'')
 			[ -z "$is_index" ] && is_installed || hash=''
+			is_unchecked=''
 			# The hook asks the servers about the files that apt installs from its cache.
 			if [ -n "$hash" ] && [ -z "$has_fetched" ] && { [ -z "$is_in_cache" ] || [ -n "$is_download_only" ]; }; then
-				withdrawals=$withdrawals$newline$(fetch_withdrawals "$settings") has_fetched=1
+				withdrawals=$withdrawals$newline$(fetch_withdrawals "$settings") && has_fetched=1 || is_unchecked=1
 			fi
 			if [ -n "$list_path" ] && [ -n "$hashes" ] && rm -f "$list_path" && (set -C && true >"$list_path"); then
 				printf '201 URI Done\nURI: %s\nFilename: %s\nSize: 0\n%s\n' "$uri" "$list_path" "$hashes" >&3
 			elif [ -n "$hash" ] && find_withdrawal "$hash" "$withdrawals"; then
 				printf '400 URI Failure\nURI: %s\nMessage: pkgswarm: %s\n\n' "$uri" "$refusal" >&3
+			elif [ -n "$is_unchecked" ]; then
+				printf '400 URI Failure\nURI: %s\nMessage: pkgswarm: %s\n\n' "$uri" \
+					"too few free processes to check for withdrawals; raise 'ulimit -u'" >&3
 			else
 				printf '%s' "$message"
 			fi
@@ -43,6 +47,8 @@ filter_requests() {
 	done
 }
 
+# apt waits forever for a method that exits before its capabilities, as this one does after a failed fork.
+trap 'case $? in 0 | 100) ;; *) printf "100 Capabilities\nVersion: 1.0\n\n" ;; esac' EXIT
 scheme='@SCHEME@'
 if ! is_installed || ! can_start_program; then
 	[ "${scheme#mirror}" = "$scheme" ] || exec '/usr/lib/apt/methods/@SCHEME@' # A mirror list only redirects.
@@ -50,14 +56,13 @@ if ! is_installed || ! can_start_program; then
 		exec 3>&1
 		# The first line is the filter's process ID. apt sees the method's exit only once the filter has ended too.
 		{
-			sh -c 'echo "$PPID"'
+			sh -c 'echo "$PPID"' || exit
 			filter_requests
 		} | {
 			read -r filter_id
+			trap 'kill -s PIPE "$filter_id" 2>/dev/null' EXIT # It also runs after a failed fork.
 			'/usr/lib/apt/methods/@SCHEME@'
-			exit_code=$?
-			kill -s PIPE "$filter_id" 2>/dev/null
-			exit $exit_code
+			exit
 		}
 		exit
 	fi
