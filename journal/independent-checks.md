@@ -147,3 +147,18 @@ The codec's module tokens only got 30 s of their fuzz test. Partial files of aba
 
 After those fixes, at commit b8796b6a, the recorder ran again with seeds 9461, 9462 and 9464: 744,000 checks, and no wrong byte. With seed 9461, seven requests
 still exceeded the bound of 60 s. The three that the checker prints were for one file, and failed after 73 to 100 s. Five notes of failed rebuilds were not traced.
+
+## Copies by checksum, lost files and process limits
+
+A model that had not written these changes tested them on real processes, beside commit ee9055c1. It found four bugs, and wrote their fixes itself.
+
+| Tried | Result |
+|---|---|
+| Publishes of 15 files from 0 bytes to 40 MB to two replicas. After the import: a flipped bit or a truncation in the store, a changed source, a killed or frozen replica, or a killed origin. | Each flipped bit failed the publish. A truncation did not, also at ee9055c1: the filter for lost patches dropped the file, and the acknowledgement counted three copies of a file that no server had. That publish now fails. |
+| A file of 2.2 GB, with its replica killed at 0.5 GB and frozen at 1.2 GB. | Both copies had the right hash. |
+| apt with one lagging replica, while the other two servers were killed for 40 or 60 s, or until the mirror synchronized after 45 s. | [apt failed after 23 to 36 s](bugs/failing-server-delays-lost-file.md), where ee9055c1 succeeded. It succeeds again, also with frozen servers. |
+| `apt-get download` with 8 to 64 processes, a dead peer, and a plain source or a list of 1, 3 or 7 mirrors; with saved and with fetched withdrawals. | [Two bugs let a withdrawn file through](bugs/hung-archive-hides-withdrawal.md), and apt could hang. None of the 104 cases does either now. |
+| A hold with a remote mirror list that changes its archive, or names two. | No later version became a candidate. |
+| The apt method's transitions before and after their rewrite, for every state, position and event. | Equal. |
+
+Only read, or run with their own tests: the probe before a 504, the rates of supplements, the reported priorities, and the changes of the rebuild planner.

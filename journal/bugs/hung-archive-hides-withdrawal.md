@@ -13,5 +13,7 @@
 - **Fourth fix:** After each refusal apt tries the list's next mirror, whose method keeps four processes. Seven mirrors exhausted a limit of 32, and a failed
   `fork` read as "not withdrawn", even for a saved withdrawal. The saved list and the search now use only builtins, and a fetch that cannot fork fails the download.
   apt waits forever for a method that exits before its capabilities, so one that cannot fork now prints them first.
-- **Cost:** With room for the method but none for the check, other packages fail too.
+- **Cost:** With room for the method but none for the check, other packages fail too: below 12 processes, or 16 with a mirror list. The concurrent checks
+  of several methods can also exhaust a higher limit. Six packages from seven mirrors failed in 7 of 8 runs with 48 processes, in 1 with 64 and in none with 100.
+  With one helper for each archive and no such failure, all 24 runs had succeeded.
 - **Tests:** `withdrawal/process-limit-hides-no-withdrawal.py`, `withdrawal/hung-archive-hides-no-withdrawal.py` and `withdrawal/hung-server-hides-no-withdrawal.py`.
