@@ -31,7 +31,7 @@ the indexes from it; and a side file, because `apt-get download` would leave it 
 
 ## Result
 
-Of the existing scenarios, one changed for this: an error for a list's file names the fallback's URI. Known issues 24, 31, 36 and 47 ended.
+Of the existing scenarios, one changed for this: an error for a list's file names the fallback's URI. Four known issues ended.
 
 The estimate of 750 deleted lines was wrong. The commit deleted 1,171 lines of product code and added 1,532, including the rules in
 [lists-ahead-of-the-mirror.md](lists-ahead-of-the-mirror.md). The estimate gave up the space estimate over several repositories, the second request to

@@ -82,7 +82,7 @@ Each row adds to the one before:
 
 ## gzip files
 
-The study proposed to repeat gzip's search, which I guessed at 2.5 MB/s and which fits one compressor. Format 2 instead patches the deflate
+An earlier design proposed to repeat gzip's search, which I guessed at 2.5 MB/s and which fits one compressor. Format 2 instead patches the deflate
 tokens as bytes. After a new changelog entry, the old entries mostly keep their tokens.
 
 | With and without opened files, all else equal | Small | The whole 6.1 cloud kernel |

@@ -2,7 +2,7 @@
 
 Processor time sets the tail of a storm with deltas. The target was 2 MB of package per CPU second, and the goal 4. The held-out pairs reach 2.07 from installed files and 1.80 from a stored `.deb`.
 
-Every time here is from a shared EPYC host with a load average of 20 to 370, where equal runs differed by up to 25%. Its memory latency was 140 to 175 ns beyond 8 MB. No run was made on an idle machine. For scale, on libperl5.36 `xz -6` ran at 0.30 MB/s there, and the study's prototype at 1.2 MB/s with the old package's tokens. An earlier, discarded implementation reported 2.35 and 1.92 MB/s, on other pairs and under an unknown load.
+Every time here is from a shared EPYC host with a load average of 20 to 370, where equal runs differed by up to 25%. Its memory latency was 140 to 175 ns beyond 8 MB. No run was made on an idle machine. For scale, on libperl5.36 `xz -6` ran at 0.30 MB/s there, and an earlier prototype at 1.2 MB/s with the old package's tokens. An earlier, discarded implementation reported 2.35 and 1.92 MB/s, on other pairs and under an unknown load.
 
 ## Roofline
 
@@ -15,7 +15,7 @@ Five tuning packages, with 5.2 uncompressed bytes and 0.82 tokens per byte of `.
 | Decoding a stored `.deb` (`xz -d` took 90 on one of them) | 85 to 86 |
 | Whole rebuild from installed files | 515 to 521 |
 
-With hints at no cost, a rebuild would reach 7.1 MB/s from installed files and 4.4 from a stored `.deb`. It runs at 27% of the first figure. The rest of the time recovers the tokens: hash insertion takes 19% of a rebuild from a stored `.deb`, searching 17%, and the models of the choices most of the remainder. No function exceeds 11% by itself, and profile-guided optimization gained nothing. Reaching 4 MB/s would need hints without a match finder, which cost the study 10 more points even with old tokens.
+With hints at no cost, a rebuild would reach 7.1 MB/s from installed files and 4.4 from a stored `.deb`. It runs at 27% of the first figure. The rest of the time recovers the tokens: hash insertion takes 19% of a rebuild from a stored `.deb`, searching 17%, and the models of the choices most of the remainder. No function exceeds 11% by itself, and profile-guided optimization gained nothing. Reaching 4 MB/s would need hints without a match finder, which cost that prototype 10 more points even with old tokens.
 
 ## Design
 

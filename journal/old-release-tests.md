@@ -12,12 +12,12 @@ In the export scripts, a peer of 0.2.0 still follows current servers while it wr
 
 | Script in `e2e/scenarios/` | Change | Reason |
 |---|---|---|
-| export/export-continues-after-downgrade | Deleted | Known issue 43: a downgrade to 0.2.0 |
-| publish/origin-rollback-accepts-archive | Deleted | Known issue 52: a downgrade to 0.1; origin-rollback-continues checks the same for f16bded |
-| recovery/chown-after-upgrade-keeps-retired-files | Deleted | Known issue 19: a running peer of 0.2.0 |
-| recovery/restoring-origin-does-not-delay-old-peer | Deleted | Known issue 18: a running peer of 0.2.0 |
-| recovery/rotation-keeps-files-of-old-export | Deleted | Known issue 6: a running peer of 0.2.0 |
-| recovery/restore-never-repeats-generation | The case without a flag has no peer of 0.2.0 | Known issue 1: a running peer of 0.2.0 |
+| export/export-continues-after-downgrade | Deleted | Known issue: a downgrade to 0.2.0 |
+| publish/origin-rollback-accepts-archive | Deleted | Known issue: a downgrade to 0.1; origin-rollback-continues checks the same for f16bded |
+| recovery/chown-after-upgrade-keeps-retired-files | Deleted | Known issue: a running peer of 0.2.0 |
+| recovery/restoring-origin-does-not-delay-old-peer | Deleted | Known issue: a running peer of 0.2.0 |
+| recovery/rotation-keeps-files-of-old-export | Deleted | Known issue: a running peer of 0.2.0 |
+| recovery/restore-never-repeats-generation | The case without a flag has no peer of 0.2.0 | Known issue: a running peer of 0.2.0 |
 | delta/lost-delta-does-not-block-old-export, packaging/new-method-uses-previous-peer, recovery/chown-before-upgrade-keeps-retired-files, recovery/jump-keeps-files-of-old-peer, recovery/repeated-epoch-reaches-old-peer, recovery/upgrade-keeps-retired-files, recovery/rotation-distrusts-one-old-tracker | Retargeted to f16bded | A mixed swarm |
 | recovery/rotation-by-old-release-keeps-roster | Retargeted to f16bded; a refusal that names 0.2 no longer passes | A mixed swarm |
 | packaging/package-rollback-keeps-hold, packaging/unpacked-upgrade-rolls-back, recovery/origin-rollback-continues, recovery/restore-is-detected-after-downgrade, store/second-upgrade-keeps-live-files | The downgrade goes to f16bded | Downgrades to older programs end |
