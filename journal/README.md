@@ -3,6 +3,7 @@
 Each entry records one design decision: the problem, the options with their measurements, and what failed.
 An entry describes the code at its time; the [manual](../README.md#documentation) describes the present.
 The last column names what a later entry replaces.
+Codes such as B9 or R8, here and in the names of the recorder's rules, numbered the manual's statements in an early check. Only P1 to P8 are [defined](../docs/reference/guarantees.md).
 
 ## Bugs
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: apt uses the mirrors that it would use without pkgswarm.
+"""P6: apt uses the mirrors that it would use without pkgswarm.
 
 Trigger: the first line of a mirror list has priority 3. The mirror with priority 1 lacks the package, and the one with priority 2 has it.
 The peer has no room for the package, and the origin is paused.

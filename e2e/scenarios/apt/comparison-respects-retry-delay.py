@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3, A1: `apt-get update` is about as fast as with stock apt, and apt's settings apply.
+"""P7: `apt-get update` is about as fast as with stock apt, and apt's settings apply.
 
 Trigger: apt has `Acquire::Retries "5"` and `Acquire::Retries::Delay "false"`. The first mirror of its list refuses connections.
 The generation is older than --mirror-check-interval, so the method compares the release file with that mirror's.

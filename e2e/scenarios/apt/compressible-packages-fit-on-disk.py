@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A3: an installation that succeeds with stock apt also succeeds with pkgswarm.
+"""P6: an installation that succeeds with stock apt also succeeds with pkgswarm.
 
 Trigger: as in apt/peer-leaves-space-for-install.py, the peer, apt's cache and the installed files share a file system.
 The packages unpack to 8 times their size, and declare that in Installed-Size. The file system has 9.5 times the size

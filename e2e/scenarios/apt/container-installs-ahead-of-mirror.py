@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
+"""P6: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
 
 Trigger: a container uses the host's running peer as in docs/guides/fleet.md, without the peer's state directory.
 Its mirror lacks the newest publish, and the peer has no room for the package.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: a package that the peer's lists name arrives although no mirror of apt's list has it, and the origin is slow.
+"""P6: a package that the peer's lists name arrives although no mirror of apt's list has it, and the origin is slow.
 
 Trigger: the peer has no room. The first mirror lacks the package. The origin is paused until apt asks the second mirror,
 which lacks it too. With --unavailable the second mirror answers 503, and with --redirect it redirects to a host without the package.

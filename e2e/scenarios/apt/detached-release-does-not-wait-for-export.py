@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3, docs/reference/apt.md: while a peer with `--prefetch all` must switch generations, apt uses its mirror after 2.4 s.
+"""P7: while a peer with `--prefetch all` must switch generations, apt uses its mirror after 2.4 s.
 
 Trigger: the suite has Release and Release.gpg but no InRelease, and the machine's replica is still copying. The mirror is healthy.
 Expected: `apt-get update` ends within 45 s. It takes 102 s.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A3: after `pkgswarm apt disable` or the removal of the package, apt works with its mirror as without pkgswarm.
+"""P6: after `pkgswarm apt disable` or the removal of the package, apt works with its mirror as without pkgswarm.
 
 Trigger: apt updates through a healthy peer while its mirror lacks the newest publish. The user then runs `pkgswarm apt disable`,
 as the package's prerm does, and `apt-get update && apt-get upgrade`. With --moved-lists, apt.conf sets Dir::State::lists.

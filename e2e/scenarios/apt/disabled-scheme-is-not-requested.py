@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A1: no request uses a scheme that the administrator has disabled.
+"""No request uses a scheme that the administrator has disabled.
 
 Trigger: `Dir::Bin::Methods::https` is "false", and apt's mirror redirects the method's comparison to https.
 Expected: the https server receives no request of apt. In the control, the mirror does not redirect.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: `apt-get update` ends with pkgswarm if it does with stock apt.
+"""P6: `apt-get update` ends with pkgswarm if it does with stock apt.
 
 Trigger: apt 2.6 has a Dl-Limit and one repository, whose mirror refuses connections. The file system of its lists has room for
 1.3 times the total size of three indexes. The peer is healthy.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A1, A8: apt's Dl-Limit applies as without pkgswarm, where it limits the sum over all http repositories.
+"""apt's Dl-Limit applies as without pkgswarm, where it limits the sum over all http repositories.
 
 Trigger: with a Dl-Limit of 200 KiB/s, apt downloads one package of the archive and one of another repository.
 Expected: the total rate is at most 280 KiB/s in every trial. Stock apt reaches about 230 KiB/s.

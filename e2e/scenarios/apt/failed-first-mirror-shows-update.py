@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A6: a swarm that is behind apt's mirror does not hide an update.
+"""P6: a swarm that is behind apt's mirror does not hide an update.
 
 Trigger: the archive has advanced without a publish. The source is a list of two mirrors outside the roster, which have the update.
 The first one answers 503, so stock apt uses the second one.

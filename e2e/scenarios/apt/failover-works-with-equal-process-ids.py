@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: a download from the swarm succeeds even if the machine's mirrors fail, also in concurrent containers.
+"""P6: a download from the swarm succeeds even if the machine's mirrors fail, also in concurrent containers.
 
 Trigger: two containers share the host's network and run `apt-get update` at once, so both apt processes have the same ID.
 The source is a list of two mirrors that refuse connections. The peer is healthy.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B14, A13, S13: a held machine can install the packages of its generation while the origin retains them.
+"""A held machine can install the packages of its generation while the origin retains them.
 
 Trigger: the source uses https and the origin http. The healthy peer has `--sharing=off` and is on hold.
 The next publish replaces a package, and the mirror deletes the earlier version.

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""G3: a client waits at most 1.25 times its mirror-only time plus 1 s, also with a Dl-Limit.
+"""P7: a client waits at most 1.25 times its mirror-only time plus 1 s, also with a Dl-Limit.
 
 Trigger: the peer's disk has less free space than the installation may need, so apt uses its mirror. That mirror redirects
 each of three packages to another http host. The hosts deliver once all have a request, or 20 s after the first.
 Expected: all hosts transfer concurrently. In the control, pkgswarm is not enabled.
-With --queue-limit (A8), Acquire::QueueHost::Limit is 1, and they must not, because each host gets the whole Dl-Limit.
+With --queue-limit, Acquire::QueueHost::Limit is 1, and they must not, because each host gets the whole Dl-Limit.
 """
 # variants: --queue-limit
 

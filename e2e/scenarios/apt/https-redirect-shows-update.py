@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A6: a swarm behind its mirrors sends apt to them after --mirror-check-interval (1 s here).
+"""P6: a swarm behind its mirrors sends apt to them after --mirror-check-interval (1 s here).
 
 Trigger: publishing has stopped while the mirror advances. The http source redirects to an https server that needs one of
 apt's Acquire::https settings, here CaInfo, which the peer does not have.

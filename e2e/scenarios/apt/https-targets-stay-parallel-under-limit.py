@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3: a client waits at most 1.25 times its mirror-only time plus 1 s, also with a Dl-Limit.
+"""P7: a client waits at most 1.25 times its mirror-only time plus 1 s, also with a Dl-Limit.
 
 Trigger: the peer's disk has less free space than the installation may need, so apt uses its mirror. That mirror redirects
 each of three packages to another https host. The hosts deliver once all have a request, or 20 s after the first.

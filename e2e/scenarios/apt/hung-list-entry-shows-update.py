@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A6, G1: a swarm that is behind apt's mirrors hides no update.
+"""P6: a swarm that is behind apt's mirrors hides no update.
 
 Trigger: the first mirror of a remote list refuses connections. The other two need the passwords in auth.conf, mode 600.
 The second hangs once it has accepted the password, and the third is ahead of the swarm.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A3, G3: apt uses its mirrors without delay if the peer has no room for a package.
+"""P7: apt uses its mirrors without delay if the peer has no room for a package.
 
 Trigger: the source is a remote list of two mirrors, and only the second one has the package. The origin is paused.
 With --compressed, the list is a local gzip file, and with --local a plain one.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A3: `apt-get update` succeeds with pkgswarm if it does with stock apt.
+"""P6: `apt-get update` succeeds with pkgswarm if it does with stock apt.
 
 Trigger: the machine's mirror lacks the newest publish of an archive whose Release has only SHA-512 hashes. The peer is healthy.
 With --stopped-peer the archive has SHA-256 and no by-hash paths; the peer stops after one update, and the owner adds an architecture.

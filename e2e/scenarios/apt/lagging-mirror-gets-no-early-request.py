@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: apt leaves no 404 for a new package in a cache that machines without pkgswarm share.
+"""P6: apt leaves no 404 for a new package in a cache that machines without pkgswarm share.
 
 Trigger: apt's lists are ahead of its mirror, and the peer has no room for the new package.
 With --list, the source is a mirror list.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A6, G1: a swarm that is behind apt's mirrors hides no update.
+"""P6: a swarm that is behind apt's mirrors hides no update.
 
 Trigger: the first mirror of a remote list refuses connections. The second one is ahead of the swarm,
 is not in `Archive-URLs`, and needs the password in auth.conf, mode 600.

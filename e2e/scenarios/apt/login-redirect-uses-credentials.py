@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A1: apt's credentials apply as without pkgswarm.
+"""apt's credentials apply as without pkgswarm.
 
 Trigger: the peer's disk has less free space than the installation may need, so apt uses its mirror. That mirror redirects
 each of six packages to another host, which redirects a request without the password of auth.conf, mode 600, to a login page.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A1: apt works with pkgswarm under a resource limit under which stock apt works.
+"""P6: apt works with pkgswarm under a resource limit under which stock apt works.
 
 Trigger: `ulimit -d 65536`, which systemd's LimitDATA= also sets. The launcher checks only `ulimit -v`.
 Expected: `apt-get update && apt-get install` succeeds.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A6: a swarm that is behind apt's mirror does not hide an update.
+"""P6: a swarm that is behind apt's mirror does not hide an update.
 
 Trigger: the archive has advanced without a publish. apt's mirror has the update and is not in the roster.
 It answers the first request for InRelease with 503, which stock apt repeats.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A3: with a mirror list and a stopped peer, apt makes the same requests and gets the same results as stock apt.
+"""P6: with a mirror list and a stopped peer, apt makes the same requests and gets the same results as stock apt.
 
 Trigger: the method requeues each host's first package. The first mirror lacks the packages, and the second one
 redirects to a third host. The versions have characters that a URI encodes, and no mirror has the package `absent`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A6: with a mirror list, `apt-get update` ends and shows the newest lists that a mirror or the swarm has.
+"""P6: with a mirror list, `apt-get update` ends and shows the newest lists that a mirror or the swarm has.
 
 Trigger: the sources have three suites at a remote list of two mirrors outside the roster. The first mirror refuses connections.
 The archive has advanced without a publish. With --all, the second mirror refuses connections too. A third one is only for packages.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A3: an installation that succeeds with stock apt also succeeds with pkgswarm.
+"""P6: an installation that succeeds with stock apt also succeeds with pkgswarm.
 
 Trigger: as in apt/compressible-packages-fit-on-disk.py, stock apt needs 9 times the download and 9.5 times are free.
 The source is a list of four mirrors, over which apt spreads the packages. It starts one method process for each host.

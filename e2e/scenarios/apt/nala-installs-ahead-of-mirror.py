@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: an installation that succeeds without pkgswarm also succeeds with it.
+"""P6: an installation that succeeds without pkgswarm also succeeds with it.
 
 Kind of fault: the peer gives apt lists that are ahead of the mirror, and assumes that every later download uses apt's
 method. nala updates through apt, but downloads from the source's URL itself.

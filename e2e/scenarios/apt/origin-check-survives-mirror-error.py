@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: during an outage of the origin, an upgrade succeeds if it does with stock apt.
+"""P6: during an outage of the origin, an upgrade succeeds if it does with stock apt.
 
 Trigger: the origin stops before a mirror or peer has a new package. apt's mirror answers the first request for InRelease with 503.
 Expected: apt's candidate is the mirror's version, which it can download. The control's mirror has no error.

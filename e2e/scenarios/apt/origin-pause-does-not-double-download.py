@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3, G1: a download costs about as much as with stock apt, and leaves the same files.
+"""P6, P7: a download costs about as much as with stock apt, and leaves the same files.
 
 Trigger: the source is a list of two mirrors, and only the second one has the 10 packages. The peer has no room for them.
 The link has 30 Mbit/s. The origin is paused until 1.5 s after the first mirror's first 404.

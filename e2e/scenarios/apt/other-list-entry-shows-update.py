@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A6, G1: a swarm that is behind apt's mirrors hides no update.
+"""P6: a swarm that is behind apt's mirrors hides no update.
 
 Trigger: the source is a list of an http mirror that refuses connections, and a `file:` mirror that is ahead of the swarm
 and of the roster's mirror.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: a download from the swarm succeeds even if the machine's mirrors fail.
+"""P6: a download from the swarm succeeds even if the machine's mirrors fail.
 
 Trigger: the source is a list of an unmounted `file:` mirror and an http mirror that refuses connections. The peer is healthy.
 With --remote, it is a remote list of two such http mirrors, and `Archive-URLs` lacks the second one.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3 (P7), A3: a stopped peer delays apt by less than 1 s.
+"""P7: a stopped peer delays apt by less than 1 s.
 
 Trigger: the peer is killed after it has given apt three quarters of a 16 MB package, on a 16 Mbit/s link.
 Expected: apt's mirror supplies only the remainder, so that the link carries from then on at most that

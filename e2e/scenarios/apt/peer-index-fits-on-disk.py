@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: an update that succeeds with stock apt also succeeds with pkgswarm.
+"""P6: an update that succeeds with stock apt also succeeds with pkgswarm.
 
 Trigger: apt's lists and the peer's state directory share a file system with room for 1.8 times an index.
 Stock apt needs 1.1 times. The mirror is current.

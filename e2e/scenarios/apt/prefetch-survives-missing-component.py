@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A9: `--prefetch installed` stores what `apt full-upgrade` would download.
+"""`--prefetch installed` stores what `apt full-upgrade` would download.
 
 Trigger: a second source names a suite of the archive that has no index for the source's component.
 apt skips that index with a warning, and upgrades from the first source.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: the path of each URI that `apt-get --print-uris` reports exists at apt's mirror, or else at the origin.
+"""P6: the path of each URI that `apt-get --print-uris` reports exists at apt's mirror, or else at the origin.
 
 No method sees the download of a printed URI, so only an update without pkgswarm guarantees that the mirror has it.
 Trigger: the peer has a publish that apt's mirror lacks. Another HTTP client downloads the printed path after `apt-get update`.

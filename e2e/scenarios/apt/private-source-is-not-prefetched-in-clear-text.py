@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A7: for an https source, no package is requested in clear text.
+"""For an https source, no package is requested in clear text.
 
 Trigger: only root can read the file with the https source, as with a password in the URI or umask 027. The peer runs as
 another user, with `--prefetch installed`. `apt enable` gets the mirror's URL with http, as from the roster.

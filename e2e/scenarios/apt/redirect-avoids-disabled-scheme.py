@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: apt's settings apply with pkgswarm as they do with stock apt.
+"""P6: apt's settings apply with pkgswarm as they do with stock apt.
 
 Trigger: `Dir::Bin::Methods::https` is `false`, the peer is stopped, and apt's mirror redirects a source package to https.
 Expected: the redirect's target gets no connection, and apt reports the disabled method. The control uses stock apt.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: a package that the peer's lists name arrives although no mirror of apt's list has it, and the origin is slow.
+"""P6: a package that the peer's lists name arrives although no mirror of apt's list has it, and the origin is slow.
 
 Trigger: the peer has no room. The first mirror lacks the package. The origin is paused for 3 s. The second mirror is
 a redirector that sends apt to the first mirror. apt rejects that as a redirection loop, without another request to a method.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B10, C8: a retained package arrives although the origin restarts during the request.
+"""A retained package arrives although the origin restarts during the request.
 
 Trigger: apt's https source redirects to another host. That host and the roster's https mirror have deleted the
 package that apt's lists name. The http origin is stopped for 6 s.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: the origin supplies a source package that a lagging redirect target lacks.
+"""P6: the origin supplies a source package that a lagging redirect target lacks.
 
 Trigger: the peer stops after `apt update`. The mirror redirects to a lagging host whose password is in auth.conf, mode 600.
 Expected: `apt-get source` succeeds. The control's host needs no password.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3: a client waits at most 1.25 times its mirror-only time plus 1 s.
+"""P7: a client waits at most 1.25 times its mirror-only time plus 1 s.
 
 Trigger: the peer's disk has less free space than the installation may need, so apt uses its mirror.
 That mirror redirects each of six packages to another host, which answers once all six have a request, or 25 s after the first.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3, A1: a client waits at most 1.25 times its mirror-only time plus 1 s, also with credentials.
+"""P7: a client waits at most 1.25 times its mirror-only time plus 1 s, also with credentials.
 
 Trigger: the peer's disk has less free space than the installation may need, so apt uses its mirror. That mirror redirects
 each of six packages to another host, which needs the password in auth.conf, mode 600. The hosts deliver once all six have

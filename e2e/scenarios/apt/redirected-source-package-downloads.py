@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: `apt-get update` and `apt-get source` succeed with pkgswarm if they do with stock apt.
+"""P6: `apt-get update` and `apt-get source` succeed with pkgswarm if they do with stock apt.
 
 Trigger: apt's mirror redirects to another host, which lacks the newest publish. The peer stops after `apt-get update`.
 Expected: the method requests the source package from the origin, as it does a binary package.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A3, G3: apt uses its mirror without delay if the peer is stopped. The origin supplies only what that mirror lacks.
+"""P7: apt uses its mirror without delay if the peer is stopped. The origin supplies only what that mirror lacks.
 
 Trigger: the source is a mirror list whose entry redirects to a host that has every package. The peer stops after `apt-get update`.
 With --hung-origin, the origin is paused too, and `Acquire::http::Timeout` is 2 s.

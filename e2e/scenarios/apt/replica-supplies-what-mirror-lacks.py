@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: a fix is installable while the mirror lags, even if the origin and then the peer stop.
+"""P6: a fix is installable while the mirror lags, even if the origin and then the peer stop.
 
 Trigger: the roster has two replicas, and the mirror lacks the newest publish. The origin stops before `apt-get update`, and the
 peer after it. With --paused, the origin and one replica hang instead. With --remote-list, the source is a remote mirror list.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A3, G3: apt uses its mirrors without delay if the peer is stopped.
+"""P7: apt uses its mirrors without delay if the peer is stopped.
 
 Trigger: the source is a list of two mirrors, and only the second one has the package. The origin is restored from a
 backup of the previous generation while the trackers are stopped, so it answers 503 for that package.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A1: apt retries a transient failure as it would without pkgswarm.
+"""P6: apt retries a transient failure as it would without pkgswarm.
 
 Trigger: apt has a Dl-Limit, and its only source is a mirror list of another repository. The first mirror uses https, and has
 InRelease but not the index. The second uses http, and answers the first request for the index with 503.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A1: apt retries a transient failure as it would without pkgswarm.
+"""P6: apt retries a transient failure as it would without pkgswarm.
 
 Trigger: apt has a Dl-Limit. Another repository answers the first request for its InRelease file with 503.
 Expected: `apt-get update` succeeds, and no server receives a request for the method's retry timer.

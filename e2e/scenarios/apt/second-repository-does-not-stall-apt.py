@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: `apt-get update` ends with pkgswarm if it does with stock apt.
+"""P6: `apt-get update` ends with pkgswarm if it does with stock apt.
 
 Trigger: apt's mirror refuses connections. The sources name the swarm's archive there, and another repository on the same host.
 The peer is healthy. With --https, the sources use https and the origin uses http. Stock apt 2.6 exits 0 after 7 s, with warnings.

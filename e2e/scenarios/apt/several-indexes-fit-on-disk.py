@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: an update that succeeds with stock apt also succeeds with pkgswarm.
+"""P6: an update that succeeds with stock apt also succeeds with pkgswarm.
 
 Trigger: the suite has three indexes of equal size, and the file system of apt's lists has room for 1.8 times their total.
 The mirror lags by one generation. The peer's state directory is on another file system.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, B4: apt gets Release and Release.gpg of the same generation.
+"""P6: apt gets Release and Release.gpg of the same generation.
 
 Trigger: the suite has no InRelease. A publish is acknowledged while the method compares the peer's Release with the
 mirror's, which may take 10 s. The mirror does not change.

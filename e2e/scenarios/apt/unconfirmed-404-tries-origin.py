@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B10: the origin supplies a package that the peer does not know yet and apt's mirror lacks.
+"""The origin supplies a package that the peer does not know yet and apt's mirror lacks.
 
 Trigger: apt's lists are one generation ahead of its mirror and of the peer, which reaches no tracker.
 Expected: apt downloads the package. In the control, the peer stays stopped.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3 (P7): with an idle mirror, apt waits at most 1.25 times as long as without pkgswarm, plus 1 s.
+"""P7: with an idle mirror, apt waits at most 1.25 times as long as without pkgswarm, plus 1 s.
 
 Trigger: apt also fetches Contents, as with apt-file, and the archive has pdiffs for it. apt requests the 20 MB of
 Contents-amd64.gz once, and only patches after that. "apt update" runs after a publish, on a 16 Mbit/s link.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: `apt-get update` never succeeds with lists that are older than its mirror's, or that belong to another archive.
+"""P6: `apt-get update` never succeeds with lists that are older than its mirror's, or that belong to another archive.
 
 Trigger: apt's mirror is outside the roster, and has a release that the swarm lacks. It begins its first answer after 12 s.
 With --detached, it answers at once, but its release has no InRelease. With --same-date, its release has the Date of the swarm's.

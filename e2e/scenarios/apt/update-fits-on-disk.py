@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: an update that succeeds with stock apt also succeeds with pkgswarm.
+"""P6: an update that succeeds with stock apt also succeeds with pkgswarm.
 
 Trigger: the file system of apt's lists has room for 1.6 times their size. Stock apt needs 1.1 times.
 The peer's state directory is on another file system.

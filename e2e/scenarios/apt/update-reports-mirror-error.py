@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: `apt-get update` reports what it would without pkgswarm.
+"""P6: `apt-get update` reports what it would without pkgswarm.
 
 Trigger: the peer and the origin are stopped, and the mirror has a new InRelease but answers 404 for its Packages files.
 Expected: `apt-get update` exits 100, as with stock apt and with 0.2.0.

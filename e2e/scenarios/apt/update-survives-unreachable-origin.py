@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: an update that succeeds with stock apt also succeeds with pkgswarm.
+"""P6: an update that succeeds with stock apt also succeeds with pkgswarm.
 
 Trigger: the peer and the origin are stopped. The mirror has three indexes only under their plain names, so apt first gets
 404 for each by-hash path.

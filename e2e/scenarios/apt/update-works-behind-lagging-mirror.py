@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A3, K9: `apt-get update` succeeds with pkgswarm if it does with stock apt.
+"""P6: `apt-get update` succeeds with pkgswarm if it does with stock apt.
 
 Trigger: the suite has no Acquire-By-Hash, and the machine's mirror has not yet synchronized the newest publish.
 The peer answers InRelease, and is stopped while it downloads Packages at a limited rate.

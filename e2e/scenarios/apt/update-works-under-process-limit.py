@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: an update that succeeds with stock apt also succeeds with pkgswarm.
+"""P6: an update that succeeds with stock apt also succeeds with pkgswarm.
 
 Trigger: apt has sources on ten hosts, and runs with a limit of 48 processes and threads. Stock apt needs fewer than 24.
 Expected: `apt-get update` succeeds.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A3: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
+"""P6: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
 
 Trigger: the source is an http mirror that redirects every request to https, and that lacks the newest publish.
 The origin uses http. The peer stops between the update and the upgrade.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
+"""P6: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
 
 Trigger: an https mirror that lacks the newest publish answers 503 for 2 s, which apt's three retries outlast.
 The origin uses http. The peer is healthy and has `--sharing=off`, so it has no session with the origin.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A3: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
+"""P6: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
 
 Trigger: the mirror lacks the newest publish, and the peer has no room for the package. The origin is at --max-transfers,
 and answers 503 with Retry-After until one second after the mirror's 404.

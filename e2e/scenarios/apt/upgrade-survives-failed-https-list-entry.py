@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
+"""P6: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
 
 Trigger: the source is a list of two https mirrors that lack the newest publish. The first one refuses connections.
 The origin uses http. The peer is healthy and has `--sharing=off`. With --lan it has `--sharing=lan`, which forbids a session with the origin.

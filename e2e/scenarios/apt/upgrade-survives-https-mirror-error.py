@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
+"""P6: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
 
 Trigger: an https mirror lacks the newest publish, the origin uses http, and the peer has no room for the package.
 The mirror answers one request for InRelease with 503 and Retry-After, which apt repeats.

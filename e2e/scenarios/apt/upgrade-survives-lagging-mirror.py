@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A3: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
+"""P6: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
 
 Trigger: as in apt/install-works-ahead-of-mirror.py, the machine's mirror lacks the newest publish and the peer has no room for
 the new package. The mirror redirects every request to another host. With --forbidden it instead answers 403 for a missing

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1 (P6): an upgrade that stock apt completes also completes with pkgswarm.
+"""P6: an upgrade that stock apt completes also completes with pkgswarm.
 
 Trigger: the machine's network link is down for 20 s during the download, as when Wi-Fi reconnects.
 Expected: apt installs the package, as does stock apt beside it. The control's link stays up.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
+"""P6: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
 
 Trigger: the origin stops after a healthy peer has switched to a new generation, and before a mirror or peer has a new package.
 Expected: the upgrade succeeds; stock apt installs the mirror's version. The control's origin keeps running.

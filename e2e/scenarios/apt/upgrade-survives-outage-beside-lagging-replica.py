@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: the denial of one lagging replica does not fail a file that the other content servers have.
+"""P6: the denial of one lagging replica does not fail a file that the other content servers have.
 
 Trigger: the mirror and one of two replicas miss a publish. That replica returns, and the origin and the other one stop for 40 s.
 Expected: an upgrade that starts during the outage succeeds. The control has no outage.

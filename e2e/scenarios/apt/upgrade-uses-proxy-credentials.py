@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
+"""P6: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt.
 
 Trigger: apt uses a proxy whose credentials are in /etc/apt/auth.conf, with mode 0600. The mirror lacks the newest publish,
 and the peer has no room for the package, so the method requests it from the origin.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A3: with a stopped peer, an upgrade succeeds if it does with stock apt.
+"""P6: with a stopped peer, an upgrade succeeds if it does with stock apt.
 
 Trigger: apt uses a package proxy that answers 403 for paths outside dists/ and pool/, as apt-cacher-ng does for unknown
 file types. The mirror lacks the newest publish, and the peer stops between "apt update" and the upgrade.

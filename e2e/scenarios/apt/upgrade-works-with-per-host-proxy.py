@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A1: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt, and apt's proxy settings apply.
+"""P6: `apt-get update && apt-get upgrade` succeeds with pkgswarm if it does with stock apt, and apt's proxy settings apply.
 
 Trigger: apt has a proxy, and `Acquire::http::Proxy::MIRROR_HOST "DIRECT"` for its local mirror. It reaches the origin only
 through the proxy. The mirror lacks the newest publish, and the peer has no room for the package.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M4: `doctor` names the fix for each problem that it finds.
+"""`doctor` names the fix for each problem that it finds.
 
 Trigger: swarm.toml was copied from a web page, which replaced the space in its name with U+00A0. No signature verifies.
 Expected: within 10 s, both the log and `doctor` name the swarm file as the cause.

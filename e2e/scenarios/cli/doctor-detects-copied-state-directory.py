@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M4, R8: "doctor" reports that apt does not read the peer's holds and withdrawals.
+""""doctor" reports that apt does not read the peer's holds and withdrawals.
 
 Trigger: the peer's state directory is copied to a larger disk, and the peer starts from the copy. apt's State-Directory
 still names the previous directory. A package in apt's cache is then withdrawn.

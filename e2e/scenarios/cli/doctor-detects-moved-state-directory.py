@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M4: "doctor" reports a peer that apt does not use.
+""""doctor" reports a peer that apt does not use.
 
 Trigger: the peer starts with a new, empty state directory, for example on a larger disk, and keeps its gateway address.
 apt's State-Directory still names the previous directory, whose gateway key makes the method reject the peer.

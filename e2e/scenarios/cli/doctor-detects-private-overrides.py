@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M4: doctor fails if apt's sandbox user cannot read the saved hold.
+"""doctor fails if apt's sandbox user cannot read the saved hold.
 
 Trigger: apt-overrides.json has mode 600.
 Expected: the apt check fails and names the file. In the control, the mode is 604 and the check passes.

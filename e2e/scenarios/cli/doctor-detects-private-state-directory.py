@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M4: doctor fails if apt's sandbox user cannot read the saved hold.
+"""doctor fails if apt's sandbox user cannot read the saved hold.
 
 Trigger: the peer's state directory has mode 750, as an earlier release created it under umask 027.
 Expected: the apt check fails and names the directory. In the control, the mode is 751 and the check passes.

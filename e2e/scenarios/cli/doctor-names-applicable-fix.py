@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M4: `doctor` prints only fixes that apply.
+"""`doctor` prints only fixes that apply.
 
 Trigger: `doctor` runs on the state directory of a healthy origin. With --unprivileged, a user without permission runs it
 for a healthy peer that apt uses. With --stopped-origin, the origin is stopped.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M2: failed_publish_total, on which the alert PkgswarmPublishFailed rests, counts the publishes that failed.
+"""failed_publish_total, on which the alert PkgswarmPublishFailed rests, counts the publishes that failed.
 
 Trigger: two of three trackers are down at the origin's first start after a key rotation, so a publish fails.
 Expected: failed_publish_total is 1. The control omits the rotation.

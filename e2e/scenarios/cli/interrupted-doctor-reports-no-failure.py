@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M7, M4: a command exits 130 after an interrupt, and doctor reports only what it has found.
+"""A command exits 130 after an interrupt, and doctor reports only what it has found.
 
 Trigger: doctor gets SIGINT while it waits for the status of a paused peer.
 Expected: exit code 130. The control interrupts status instead.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # variants: --listen
-"""K7: an invalid value stops the daemon with exit code 78, and names the file and the key.
+"""An invalid value stops the daemon with exit code 78, and names the file and the key.
 
 Trigger: a peer's region has 65 bytes, for which every tracker closes the connection.
 With --listen, its listen is "systemd", which only servers support.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K7: an invalid configuration stops the daemon with exit code 78, so that systemd does not restart it.
+"""An invalid configuration stops the daemon with exit code 78, so that systemd does not restart it.
 
 Trigger: swarm.toml is empty, or still has the Markdown fence of the page that it was copied from; origin.toml lacks `listen`.
 Expected: exit code 78 each time. In the control, the fence is in peer.toml.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S15: import copies matching files, and counts the others as unmatched.
+"""Import copies matching files, and counts the others as unmatched.
 
 Trigger: no server is reachable, the archive has a second architecture, and the imported directory also has a README.
 Expected: import exits 0 and stores every package, as it does in 4d16dda. The control omits the README.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K7: an invalid configuration exits 78, so that systemd does not restart the peer until its start limit refuses the corrected one.
+"""An invalid configuration exits 78, so that systemd does not restart the peer until its start limit refuses the corrected one.
 
 Trigger: export-directory names a directory with the operator's own files. With --swarm-file, swarm.toml has a syntax error instead.
 Expected: exit code 78. The control has an invalid value of sharing.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R4: a mirror's signed rate limits it, and replace-mirror keeps the rate.
+"""A mirror's signed rate limits it, and replace-mirror keeps the rate.
 
 Trigger: the new URL of replace-mirror is already listed, with a rate of its own.
 Expected: that mirror still has its rate. The control replaces the old mirror with an unlisted URL.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C15, B10: the origin restores a corrupt copy from the archive, so a client gets the live file.
+"""The origin restores a corrupt copy from the archive, so a client gets the live file.
 
 Trigger: after withdraw --undo, the origin builds that package's delta again. The script pauses the worker, which
 stands for the minutes that a kernel's delta takes. Meanwhile the origin's copy of another live package turns out corrupt.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D1, D3: a published delta rebuilds its package, also if prepare-deltas built it earlier.
+"""A published delta rebuilds its package, also if prepare-deltas built it earlier.
 
 Trigger: two bytes of the prepared delta rot in the origin's state directory before the publish.
 Expected: the origin publishes the intact delta, at once or in a later generation. In the control nothing rots.

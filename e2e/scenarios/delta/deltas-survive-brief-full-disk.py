@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D1, D2: each new xz package gets its delta; a late one follows its publish.
+"""Each new xz package gets its delta; a late one follows its publish.
 
 Trigger: the file system of the origin's deltas is full while it builds a late delta. Space is then freed,
 and the operator publishes a further change.

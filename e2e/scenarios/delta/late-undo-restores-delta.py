@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R9: withdraw --undo ends the withdrawal of a package and of its deltas.
+"""Withdraw --undo ends the withdrawal of a package and of its deltas.
 
 Trigger: the undo follows after the retention of the withdrawn package has ended. The archive still has both versions.
 Expected: after the next publish no withdrawal remains. In the control the undo is within the retention.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B9: the time for which missing deltas delay a replica does not grow with their number.
+"""The time for which missing deltas delay a replica does not grow with their number.
 
 Trigger: the origin is down, and the mirror has 600 packages without their deltas. A replica starts.
 Expected: it exports the generation within 50 s; one download times out after 20 s. In the control the mirror has the deltas.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D8: with --deltas always, a missing delta causes a download after at most 75 s.
+"""With --deltas always, a missing delta causes a download after at most 75 s.
 
 Trigger: the origin is down, and the mirror has 9 packages without their deltas of 4.3 MB. A client pipelines its requests.
 Expected: the mirror is asked for every package within 75 s; one download times out after 20 s. In the control it has the deltas.

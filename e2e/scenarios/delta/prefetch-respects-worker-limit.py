@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D7: the rebuilds of a prefetch and of a client share one limit on cores and memory.
+"""The rebuilds of a prefetch and of a client share one limit on cores and memory.
 
 Trigger: a peer with one core rebuilds a package for its prefetch, and a client requests another one that has a delta.
 Workers are paused until they have been counted.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D6 (auto selects the faster method), D8 (only a missing delta causes a download). 4d16dda passes.
+"""`auto` selects the faster method, and only a missing delta causes a download.
 
 Trigger: the only source is a peer that uploads 20 kB/s. It has 12 packages of 1.5 MB and their deltas of 150 kB.
 The delta that the client awaits has to wait for its turn behind the others.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D1, D3: a prepared delta that no longer matches its checksum file is built again.
+"""A prepared delta that no longer matches its checksum file is built again.
 
 Trigger: the prepared delta is truncated to 0 bytes in the origin's state directory before the publish.
 Expected: the publish adds the delta or reports it as pending. In the control one byte of the file remains.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D4: `withdraw` also withdraws a delta that no generation has yet, and `--undo` restores it.
+"""`withdraw` also withdraws a delta that no generation has yet, and `--undo` restores it.
 
 Trigger: a package is withdrawn after its late delta was published and used.
 Expected: the peer and the origin delete the delta. After the undo, another peer uses it. In the control the publish waits for the delta.

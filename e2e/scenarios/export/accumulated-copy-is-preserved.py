@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E3: the peer refuses a non-empty directory that no peer created, such as a copy of an export.
+"""The peer refuses a non-empty directory that no peer created, such as a copy of an export.
 
 Trigger: an operator keeps every package version with `rsync -aH`, without --delete, from an export of version 0.2.
 A new peer gets that copy as its export directory.

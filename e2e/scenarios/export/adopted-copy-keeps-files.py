@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E3: the peer refuses a copy of an export, or keeps the operator's files in `.pkgswarm-preserved-NAME`.
+"""The peer refuses a copy of an export, or keeps the operator's files in `.pkgswarm-preserved-NAME`.
 
 Trigger: an operator keeps every published file by repeating `cp -a EXPORT/. COPY` from an export of version 0.2.
 The archive then drops an image, which is no package. A new peer gets the copy as its export directory.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S11, B14, E6: a replica that catches up from its export keeps the retired packages of that export.
+"""A replica that catches up from its export keeps the retired packages of that export.
 
 Trigger: the state directory is replaced with a backup that is older than the index deltas, so the switch uses the
 snapshot. A package was added after the backup, and the last publish retired it. Every server runs.

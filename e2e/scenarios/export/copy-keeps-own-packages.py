@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E3: a peer that accepts a copy of an export keeps its retired and unknown packages in `.pkgswarm-preserved-NAME`.
+"""A peer that accepts a copy of an export keeps its retired and unknown packages in `.pkgswarm-preserved-NAME`.
 
 Trigger: an export of version 0.2 is copied with `cp -r`, and the operator adds a package of their own. A new peer gets
 the copy as its export directory.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B3, E5: an exporting peer verifies its tree 30 s after each start, and a corrupt file leaves the tree.
+"""An exporting peer verifies its tree 30 s after each start, and a corrupt file leaves the tree.
 
 Trigger: a bit flips in an exported package, and the replica starts with an empty state directory while the origin is down.
 Expected: the corrupt file leaves the export within 40 s.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E1, E6: after a state restore, the export keeps its later generation.
+"""After a state restore, the export keeps its later generation.
 
 Trigger: a replica of 4d16dda gets an old state directory, a bit flips in the exported .pkgswarm/state, and the replica
 is upgraded while no server runs.

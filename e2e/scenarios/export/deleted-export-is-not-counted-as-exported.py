@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E2: a nonzero exported_generation means a complete export.
+"""A nonzero exported_generation means a complete export.
 
 Trigger: the export directory is deleted while the replica runs, once before a status request and once without one.
 Expected: the status never names a missing export, and the export returns. The control deletes nothing.

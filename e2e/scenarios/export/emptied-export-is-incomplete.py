@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E2: a nonzero exported_generation means a complete export, and a lost tree is linked again within seconds.
+"""A nonzero exported_generation means a complete export, and a lost tree is linked again within seconds.
 
 Trigger: `rm -rf EXPORT/*`, which leaves the hidden directory .pkgswarm.
 Expected: within 50 s the files are back, or exported_generation is 0.

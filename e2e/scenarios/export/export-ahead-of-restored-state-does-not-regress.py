@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B3, E7, B5: a replica whose export is ahead of its state directory verifies the export, and catches up from it.
+"""A replica whose export is ahead of its state directory verifies the export, and catches up from it.
 
 Trigger: the state directory is replaced with an older copy, and the replica starts while no server answers.
 With --bit-rot a bit has also flipped in a file that only the export has.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E3, E6, E7: an export of version 0.2 keeps working after the upgrade, which also repairs a truncated file in it.
+"""An export of version 0.2 keeps working after the upgrade, which also repairs a truncated file in it.
 
 Trigger: the upgrade. With --lost-state the state directory is lost too. With --moved it is copied with the export.
 Expected: the replica starts, repairs the file, and exports the next generation.

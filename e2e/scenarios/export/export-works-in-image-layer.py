@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B9: an exporting peer follows generations on a file system that passed its check at the start.
+"""An exporting peer follows generations on a file system that passed its check at the start.
 
 Kind of fault: the check for RENAME_EXCHANGE uses new directories, but overlayfs refuses to rename one of a lower layer.
 Trigger: an image holds the state directory and the export of a synchronized replica. The replica starts from that image

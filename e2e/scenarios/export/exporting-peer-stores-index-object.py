@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E2, N6: an export gets the index objects with which peers follow generations through it.
+"""An export gets the index objects with which peers follow generations through it.
 
 Trigger: the replica's only source, a mirror, lacks one index object while the replica switches, and gets it 15 s later.
 The control's mirror has every object.

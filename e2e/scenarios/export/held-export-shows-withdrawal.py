@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R1, R7, R12: a peer that reaches only a mirror learns withdrawals from it, also after a key rotation.
+"""A peer that reaches only a mirror learns withdrawals from it, also after a key rotation.
 
 Trigger: the mirror is a held replica. The operator publishes, rotates the signing key, and withdraws a package.
 The replica applies the withdrawal. A peer with that package then starts, and reaches only the replica's web server.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E7, S13: after the loss of the exported tree, the peer links it again within seconds (mirror-operator.md).
+"""After the loss of the exported tree, the peer links it again within seconds (mirror-operator.md).
 
 Trigger: an exporting peer is on hold, the origin publishes a later generation, and the tree is deleted.
 Expected: the held generation is exported again, because the store has all of its files.

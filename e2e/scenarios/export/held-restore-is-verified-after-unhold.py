@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B3, E1, E7: an export that is ahead of a held peer keeps its generation. "verify" refuses it until the hold ends.
+"""An export that is ahead of a held peer keeps its generation. "verify" refuses it until the hold ends.
 
 Trigger: the state directory is replaced with a backup that was made on hold. A bit flips in an exported retired package
 that the origin no longer retains. With --hash-list it flips in a piece hash list, and with --state in .pkgswarm/state.

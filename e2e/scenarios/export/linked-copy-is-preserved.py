@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E3: the peer refuses a hard-link copy of its own export that has other files too.
+"""The peer refuses a hard-link copy of its own export that has other files too.
 
 Trigger: an export of version 0.2 is copied with `cp -al`, and the copy gets a file of the operator. The upgraded peer
 gets the copy as its export directory. The control adds the file to the export itself, which the peer must still accept.

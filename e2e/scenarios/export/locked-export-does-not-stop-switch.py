@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B9: a reader of the export does not stop the replica.
+"""A reader of the export does not stop the replica.
 
 Trigger: a copy job runs under `flock --shared EXPORT`, as a user who may only read the export.
 Expected: the replica exports the next generations. The control runs the job without the lock.

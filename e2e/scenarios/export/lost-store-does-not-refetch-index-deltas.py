@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E4, B7: a replica that has lost its store links the valid files back from its export.
+"""A replica that has lost its store links the valid files back from its export.
 
 Trigger: the store is deleted while the replica is stopped. Its export has index deltas and apt index patches.
 With --outage no server answers afterward.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E3, K8: a replica accepts its own export after a move that keeps the hard links to its state directory.
+"""A replica accepts its own export after a move that keeps the hard links to its state directory.
 
 Trigger: SIGTERM arrives after an expired package has left the spare tree, and before it leaves the export.
 Both directories are then moved with rsync -aH.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E6: a replica replaces the tree of another swarm.
+"""A replica replaces the tree of another swarm.
 
 Trigger: a replica of 4d16dda exports generation 3. A replica of a new swarm at generation 1 takes over the directory.
 Expected: the export shows generation 1 of the new swarm. In the control the current release writes the first tree.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S11, B14: an export has the retired packages that its peer stores.
+"""An export has the retired packages that its peer stores.
 
 Trigger: reads of a retired package fail with EIO during "verify", so it leaves the store and the export.
 strace injects the error.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E1: the previous generation's tree stays intact for a running rsync until the next switch.
+"""The previous generation's tree stays intact for a running rsync until the next switch.
 
 Trigger: a reader enters the export while `verify` refreshes it. Only one generation is then published.
 Expected: the reader still gets the file of its generation. The control enters after the refresh.

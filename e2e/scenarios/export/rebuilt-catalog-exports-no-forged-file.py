@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B11, R14: the publish after "rotate-key --stolen" replaces whatever the thief published.
+"""The publish after "rotate-key --stolen" replaces whatever the thief published.
 
 Trigger: a replica has exported the thief's package, is stopped during the recovery, and rebuilds its catalog.
 Expected: the forged package leaves the export. The control keeps the catalog.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R1, R9: a peer that reaches only a held replica learns an undo, also if the replica links its tree again.
+"""A peer that reaches only a held replica learns an undo, also if the replica links its tree again.
 
 Trigger: a key rotation and a withdrawal follow the hold. The peer learns the withdrawal, and stops. The operator undoes
 the withdrawal, and the replica loses its tree. The peer starts, and reaches only the replica's web server.

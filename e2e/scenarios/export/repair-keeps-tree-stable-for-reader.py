@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B4, E1: the previous generation's tree stays intact for a running rsync until the next switch.
+"""The previous generation's tree stays intact for a running rsync until the next switch.
 
 Trigger: a reader enters the export. `verify` then repairs one corrupt package, and one generation is published.
 Expected: the reader's second read is from the same generation as its first.

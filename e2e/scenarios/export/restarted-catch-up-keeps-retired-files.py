@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E6, S11, B4: a replica that catches up from its export keeps the retired packages, and commits only a complete generation.
+"""A replica that catches up from its export keeps the retired packages, and commits only a complete generation.
 
 Trigger: the state directory is replaced with an older backup, and the replica is restarted with SIGTERM while it links
 the exported files into its store. Every server runs.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S11, B14: a replica keeps its retired packages for its own --retained-generations, also after a state restore.
+"""A replica keeps its retired packages for its own --retained-generations, also after a state restore.
 
 Trigger: the state directory is replaced with a backup of generation 1. The origin retains fewer generations than the replica.
 Expected: the export of generation 6 still has every retired package.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S11, E6: a replica that catches up from its export keeps the retired packages that fitted its store before.
+"""A replica that catches up from its export keeps the retired packages that fitted its store before.
 
 Trigger: the state directory is replaced with a backup whose packages have since expired. Together with the exported
 packages they exceed --max-store-size. One more generation is published before the start.

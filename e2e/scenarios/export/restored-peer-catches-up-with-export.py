@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B5, E6: after a state restore, a replica catches up from its export without a server.
+"""After a state restore, a replica catches up from its export without a server.
 
 Trigger: a key rotation and a withdrawal follow the hold, so that the exported state has no head. The state directory
 is then replaced with a backup from before the hold, while no server runs.

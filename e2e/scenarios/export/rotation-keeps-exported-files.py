@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S11, R12: a replica exports retired packages for 32 generations, also after a catalog rebuild and a precautionary rotation.
+"""A replica exports retired packages for 32 generations, also after a catalog rebuild and a precautionary rotation.
 
 Trigger: a replica loses its catalog, and is stopped while the origin runs 'rotate-key --stolen' without '--offline',
 which keeps all retired paths, and publishes. One more generation follows the replica's start.

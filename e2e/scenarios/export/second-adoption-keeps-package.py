@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E3: a peer that accepts a copy of an export keeps its unknown packages in `.pkgswarm-preserved-NAME`.
+"""A peer that accepts a copy of an export keeps its unknown packages in `.pkgswarm-preserved-NAME`.
 
 Trigger: two copies of an export of version 0.2 are adopted one after the other under one name. Each has another build
 of the operator's package at one path, and a `cp -al` backup elsewhere.

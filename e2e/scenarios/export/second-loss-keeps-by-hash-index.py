@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E4, S11: a replica links a lost store back from its export, and a lost export from its store, with the retired by-hash indexes.
+"""A replica links a lost store back from its export, and a lost export from its store, with the retired by-hash indexes.
 
 Trigger: the state directory is restored from a backup that is on hold, and a publish replaces the exported indexes before
 `unhold`, so that the catalog skips the export's generation. Before the next publish, the replica loses its store,

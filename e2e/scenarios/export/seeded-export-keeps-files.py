@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E3: the peer refuses a non-empty export directory that no peer created, also if it is filled after the start.
+"""The peer refuses a non-empty export directory that no peer created, also if it is filled after the start.
 
 Trigger: a new replica has started on an empty directory, and is paused before its first generation. The operator fills
 the directory with `rsync -a` from another export, and adds a file. Both peers are of the current version.

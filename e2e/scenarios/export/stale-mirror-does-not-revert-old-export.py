@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E1, E6, X2: after a state restore, the export keeps its later generation, whatever a mirror reports.
+"""After a state restore, the export keeps its later generation, whatever a mirror reports.
 
 Trigger: a replica of 4d16dda gets a state directory from before a key rotation, and a bit flips in the key of the
 exported .pkgswarm/state. The replica is upgraded while it reaches only a mirror that has the backup's generation.

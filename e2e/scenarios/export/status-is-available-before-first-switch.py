@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B5: while the servers are up, `status` never shows the generation of a restored state directory.
+"""While the servers are up, `status` never shows the generation of a restored state directory.
 
 Trigger: the state directory is replaced with a copy from generation 1, five times. The control keeps the directory.
 Expected: the first `status` after each start shows generation 2.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B4, E1: an rsync of a subdirectory of the export copies files of only one generation.
+"""An rsync of a subdirectory of the export copies files of only one generation.
 
 Trigger: `rsync -a EXPORT/images/` is paused while two generations are exported.
 Expected: every copied file is of one generation, even if rsync fails. The control exports one generation meanwhile.

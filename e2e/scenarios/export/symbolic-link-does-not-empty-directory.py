@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E1, E2: each exported generation has every package.
+"""Each exported generation has every package.
 
 Trigger: the operator moves the exported pool to another directory of the file system, and leaves a symbolic link.
 Three publishes follow. Expected: each export has every package. In the control, the pool is not moved.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B4, E1: a program that copies the export from its working directory, as rsync does, gets one generation.
+"""A program that copies the export from its working directory, as rsync does, gets one generation.
 
 Trigger: a generation is exported between two of its reads. The control publishes nothing.
 """

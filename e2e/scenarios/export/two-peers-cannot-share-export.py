@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E3: a peer refuses the export directory of another running peer.
+"""A peer refuses the export directory of another running peer.
 
 Trigger: a second peer gets the first one's export directory. The control stops the first peer before.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E4, E6, O6: a replica continues with its own export after the loss of its state directory.
+"""A replica continues with its own export after the loss of its state directory.
 
 Trigger: version 0.2 exports 40 generations, each of which retires a package. The state directory is lost, and the
 current version starts.

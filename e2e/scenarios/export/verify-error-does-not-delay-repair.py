@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S7, E7: verify fetches the corrupt files again, and repairs the export.
+"""Verify fetches the corrupt files again, and repairs the export.
 
 Trigger: 8 of a replica's packages are corrupt. The deletion of one of them fails, with EIO from strace.
 Expected: when verify returns, the export has the other 7. In the control every deletion succeeds.

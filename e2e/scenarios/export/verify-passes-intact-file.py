@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S7, E7: verify counts only corrupt files.
+"""Verify counts only corrupt files.
 
 Trigger: withdraw --undo restores a small and a large package. A replica has stored the small one, and exports both when
 the large one is complete. The operator runs verify meanwhile. No file was damaged.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S7, E7: verify counts the files that it repairs in the export.
+"""Verify counts the files that it repairs in the export.
 
 Trigger: a replica is downloading a large package after withdraw --undo. Another package, which the export
 has had since its first generation, is deleted from the export. The operator runs verify.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R7: every node deletes withdrawn content.
+"""Every node deletes withdrawn content.
 
 Trigger: a replica of version 0.2 has exported a package that is now retired, and a `cp -al` backup of the export
 exists elsewhere. The replica loses its state directory and is upgraded. The package is then withdrawn.

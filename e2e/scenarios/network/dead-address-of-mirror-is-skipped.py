@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3 (P7): with an idle mirror, apt waits at most 1.25 times as long as with that mirror alone, plus 1 s.
+"""P7: with an idle mirror, apt waits at most 1.25 times as long as with that mirror alone, plus 1 s.
 
 Kind of fault: the peer dials the addresses of one family in series and remembers no failure. apt dials the next after 250 ms.
 Trigger: the mirror's name has two IPv4 addresses. The first drops packets, and the second works.

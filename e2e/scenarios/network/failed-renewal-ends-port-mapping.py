@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N9: a port mapping ends when the peer stops.
+"""A port mapping ends when the peer stops.
 
 Trigger: the router grants a mapping for 40 s and refuses its renewal after 20 s. The peer then gets SIGTERM.
 Expected: the peer requests the removal of the mapping. In the control, the router grants the renewal.

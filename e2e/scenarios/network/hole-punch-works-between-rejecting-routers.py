@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N8: two peers behind port-preserving NATs connect through a hole punch. Only a symmetric NAT is documented to prevent that.
+"""Two peers behind port-preserving NATs connect through a hole punch. Only a symmetric NAT is documented to prevent that.
 
 Kind of fault: the two ends dial at unrelated times, which works only if one router silently drops an early SYN.
 Trigger: both routers answer an unsolicited SYN with a reset, as OpenWrt's default policy for the WAN does. The reset ends

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N11, G3: a change of the network does not end a download whose own path is unchanged.
+"""P7: a change of the network does not end a download whose own path is unchanged.
 
 Kind of fault: any change of either default route or source address closes every connection of both address families.
 Trigger: a dual-stack host downloads a 12 MB package over IPv4 from a mirror without `.pkgswarm/`, at 1 MB/s, while

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N4: a metered connection pauses uploads and prefetch.
+"""A metered connection pauses uploads and prefetch.
 
 Trigger: the connection is metered throughout. UPower announces a change while NetworkManager is busy, so that
 one answer of NetworkManager takes 4 s. Both services are mocks on a private bus.

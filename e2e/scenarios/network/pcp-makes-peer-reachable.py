@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N9: a peer opens its port with PCP, again after the router's restart, and closes it when it stops.
+"""A peer opens its port with PCP, again after the router's restart, and closes it when it stops.
 
 Trigger: the router runs miniupnpd and drops NAT-PMP. The swarm uses IPv6, and the host also has a temporary address.
 miniupnpd restarts without its rules, and the peer then gets a new tracker connection.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N9, N11: after an outage the peer is reachable again, and `status` shows a mapped port only if there is one.
+"""After an outage the peer is reachable again, and `status` shows a mapped port only if there is one.
 
 Kind of fault: only a timer of 10 minutes or a change of the host's own route renews a mapping. The peer ignores the
 end of an outage, a failed reachability test and NAT-PMP's restart announcements (RFC 6886, sections 3.2.1 and 3.7).

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N8: two dual-stack peers use IPv6 if the target is reachable over IPv6 and not over IPv4.
+"""Two dual-stack peers use IPv6 if the target is reachable over IPv6 and not over IPv4.
 
 Kind of fault: the peer announces only the first global IPv6 address that the kernel lists, whatever its flags or interface.
 Trigger: both peers are behind symmetric IPv4 NATs. The holder's router admits its stable IPv6 address. The holder also has

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B9, X3: one neighbor that reaches the servers ends a freeze, also after its restart.
+"""One neighbor that reaches the servers ends a freeze, also after its restart.
 
 Trigger: of the servers, two peers reach only a tracker that is partitioned from the others. They have sessions with each other
 and with a third peer, through which they follow generations. That peer restarts and then switches.

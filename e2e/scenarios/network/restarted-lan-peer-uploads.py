@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N7 and B9 (a peer that reaches only neighbors follows a generation within 10 s). 4d16dda passes.
+"""A peer that reaches only neighbors follows a generation within 10 s.
 
 Trigger: three peers form a chain. Only the first reaches the servers, and the last reaches only the middle one.
 The middle one has restarted since it lost the servers. Then a generation is published.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N7, N11: a peer that reaches only a neighbor follows a generation within 10 s, also after that neighbor's resume.
+"""A peer that reaches only a neighbor follows a generation within 10 s, also after that neighbor's resume.
 
 Trigger: the neighbor is suspended for 11 s, closes its sessions when it resumes, and then switches to a new generation.
 Expected: the peer follows without waiting for its next poll, which this script postpones. The control has no suspension.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N11 (downloads continue within 10 s of an outage's end).
+"""Downloads continue within 10 s of an outage's end.
 
 Trigger: all packets between two neighbors are dropped for 29 s, while both keep their tracker and announce a new
 roster to each other. TCP's next retransmission is then due over 20 s after the outage. One of them requests a

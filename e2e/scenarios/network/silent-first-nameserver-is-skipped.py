@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B9, N6: a peer follows generations on a host whose name resolution is slow but succeeds.
+"""A peer follows generations on a host whose name resolution is slow but succeeds.
 
 Kind of fault: a fixed timeout includes name resolution, and is not longer than the resolver's own timeout of 5 s.
 Trigger: resolv.conf lists two name servers. The first drops every query, and the second answers. Each of

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B9, N6, R10: a peer that reaches only mirrors follows generations, and the roster holds 3,840 withdrawals.
+"""A peer that reaches only mirrors follows generations, and the roster holds 3,840 withdrawals.
 
 Trigger: 3,500 withdrawals make the signed state larger than 110 kB. The peer's three mirrors each send 20 kB/s, as
 through one link of 480 kbit/s. Expected: the peer shows the next generation within 45 s; the three states take 7 s.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B9, N7: peers that reach only neighbors follow generations, also after a restart of the neighbor that reaches the servers.
+"""Peers that reach only neighbors follow generations, also after a restart of the neighbor that reaches the servers.
 
 Trigger: two peers reach no server. They have sessions with each other and with a third peer, which restarts and then switches.
 Expected: both dial that past neighbor again, and follow it. In the control, only one of the two peers keeps running.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N3: uploads stop after the monthly limit, for the rest of the UTC month.
+"""Uploads stop after the monthly limit, for the rest of the UTC month.
 
 Trigger: a peer has reached its limit. Its clock is 40 days behind for one status request, as on a machine that starts
 without a real-time clock, and is then corrected. Only that process sees the wrong time.

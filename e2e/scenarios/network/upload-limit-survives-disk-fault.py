@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N3: uploads stop at the monthly limit, and a crash loses at most 17 MB of the count.
+"""Uploads stop at the monthly limit, and a crash loses at most 17 MB of the count.
 
 Trigger: the file system of a peer with a limit of 25 MB is frozen while a neighbor downloads 120 MB from it.
 With --full-disk it is full instead. Space is freed after the limit is reached, and the peer is killed 5 s later.

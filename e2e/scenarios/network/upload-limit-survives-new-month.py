@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N3: uploads stop after the monthly limit, in every UTC month.
+"""Uploads stop after the monthly limit, in every UTC month.
 
 Trigger: a peer has reached its limit. The next month begins, a publish follows, and the peer reaches the limit again
 within 10 minutes. Only that process sees the later time.

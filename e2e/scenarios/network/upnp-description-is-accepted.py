@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N9: a peer behind NAT maps its port with UPnP IGD.
+"""A peer behind NAT maps its port with UPnP IGD.
 
 Kind of fault: the peer accepts only the canonical form of a router's XML.
 Trigger: the device description (1) declares the encoding ISO-8859-1, (2) declares GBK, or (3) has a Latin-1 byte in its

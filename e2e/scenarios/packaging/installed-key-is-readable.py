@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C13: a tracker that lost its disk starts with its key.
+"""A tracker that lost its disk starts with its key.
 
 Trigger: the state directory already belongs to the unit's user, as after a boot with a new disk, so systemd changes
 no owner in it. The operator then repeats the install commands of step 3 of setup.md as root.

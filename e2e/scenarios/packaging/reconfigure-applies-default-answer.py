@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K2: preseeded answers apply on dpkg-reconfigure, which otherwise keeps the administrator's edits.
+"""Preseeded answers apply on dpkg-reconfigure, which otherwise keeps the administrator's edits.
 
 Trigger: an earlier release was installed with sharing = lan and enable-apt = true, and the package is upgraded.
 Then sharing = internet and enable-apt = false are preseeded, followed by dpkg-reconfigure.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K2, K6: debconf answers apply on dpkg-reconfigure, and configuration files may be UTF-16 and have any line endings.
+"""debconf answers apply on dpkg-reconfigure, and configuration files may be UTF-16 and have any line endings.
 
 Trigger: an editor saved 10-debconf.toml without a final newline, or as UTF-16. The administrator then selects sharing "off" in dpkg-reconfigure.
 Expected: the drop-in stays valid, keeps its setting and has sharing = "off". The control saves it as UTF-8 with a final newline.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K2: preseeded answers "apply at the first installation and on dpkg-reconfigure".
+"""Preseeded answers "apply at the first installation and on dpkg-reconfigure".
 
 Trigger: sharing = off and enable-apt = true are preseeded before the upgrade from an earlier release, which applies no answer.
 With --missing-swarm they are preseeded for a first installation without swarm.toml, where apt cannot be enabled yet.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S13, K2: a hold lasts until unhold, which requires that apt uses the installed peer if pkgswarm/enable-apt is true.
+"""A hold lasts until unhold, which requires that apt uses the installed peer if pkgswarm/enable-apt is true.
 
 Trigger: the package is removed, which keeps the peer's state and hold, and fleet.md's installation is repeated with enable-apt true.
 Expected: apt uses the peer again. The control repeats the installation without the removal.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K4, O6: removing the package stops its units, and a reinstallation starts the enabled ones, sockets first.
+"""Removing the package stops its units, and a reinstallation starts the enabled ones, sockets first.
 
 Trigger: the optional socket units of the tracker and the origin are enabled, and so is the peer of a named archive.
 The package is removed and installed again.

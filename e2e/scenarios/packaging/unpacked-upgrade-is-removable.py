@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K4, A1: removing the package stops the peer and ends apt's use of it, and a reinstallation restores that use.
+"""Removing the package stops the peer and ends apt's use of it, and a reinstallation restores that use.
 
 Trigger: an upgrade is unpacked but not configured when the package is removed, so dpkg does not run prerm.
 Expected: no unit is active and /etc/apt has no file of pkgswarm. A fake systemctl records the active units.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A3, O6: apt works after a rollback to the previous release.
+"""apt works after a rollback to the previous release.
 
 Trigger: an upgrade is unpacked but not configured when that release is installed, so dpkg does not run prerm.
 Expected: `apt-get update` succeeds. The control configures the upgrade.

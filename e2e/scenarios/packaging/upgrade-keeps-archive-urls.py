@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A2: an upgrade of the package keeps the settings of `apt enable`.
+"""An upgrade of the package keeps the settings of `apt enable`.
 
 Trigger: `--archive-url` names one source instead of the servers in swarm.toml, and the package is installed again.
 Expected: `Archive-URLs` is unchanged. The control omits the second installation.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S13, R8, O6: the hold and the withdrawals of the previous release apply after an upgrade, before its peer has restarted.
+"""The hold and the withdrawals of the previous release apply after an upgrade, before its peer has restarted.
 
 Trigger: the previous release has enabled apt, and its peer has saved a hold and a withdrawal. Every node then stops, and the
 binary is replaced. `apt enable` runs again, as in the package's upgrade. With --old-scripts, it does not.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B9 (known bug JA5): every connected peer eventually sees an acknowledged generation.
+"""Every connected peer eventually sees an acknowledged generation.
 
 Trigger: the origin stops after the acknowledgement, before a briefly paused peer has fetched anything.
 The swarm has two replicas.

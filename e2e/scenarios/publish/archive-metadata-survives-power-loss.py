@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C7, N6: a publish writes the archive's state after its objects, and a peer that reaches only mirrors follows it.
+"""A publish writes the archive's state after its objects, and a peer that reaches only mirrors follows it.
 
 Trigger: the archive's file system loses power just after a publish. The mirror synchronizes before the origin runs again.
 With --withdraw, the power loss follows a withdrawal instead.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C2: after the origin's clock is corrected, a suite with the right Date replaces one that apt rejects as a future one.
+"""After the origin's clock is corrected, a suite with the right Date replaces one that apt rejects as a future one.
 
 Trigger: the clock of the origin's host, which also signs the suite, is two days ahead for 30 hours, with a publish
 every six hours. The voters' clocks are right throughout. The origin's clock is then corrected.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C15, B11: a stored copy that rots after its import is never served, and is repaired while the archive has the file.
+"""A stored copy that rots after its import is never served, and is repaired while the archive has the file.
 
 Trigger: the origin's copies of three unchanged packages rot, one after another.
 Control: the copies stay intact.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C5, O6: publish --keyring accepts a suite that apt accepts.
+"""Publish --keyring accepts a suite that apt accepts.
 
 Trigger: the voters' clocks are two minutes behind. The origin's clock and the suite's Date are right.
 Expected: publish --keyring succeeds, or its error names the clocks. In the control every clock is right.

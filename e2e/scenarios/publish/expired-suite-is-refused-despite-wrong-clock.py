@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C5: publish --keyring refuses a suite that apt rejects as expired.
+"""Publish --keyring refuses a suite that apt rejects as expired.
 
 Trigger: the suite's signature expired a day ago, and the origin's clock is two days behind.
 With --voters, its Valid-Until has passed instead, and the voters' clocks are behind.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B9, C7: the origin completes an export that failed, so that mirrors announce the published generation.
+"""The origin completes an export that failed, so that mirrors announce the published generation.
 
 Trigger: two trees alternate behind a symbolic link. The first tree's .pkgswarm/ is read-only during the publish
 of generation 3. It becomes writable, and the operator withdraws a package. The mirror synchronizes, and the servers stop.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C4, G1: publish refuses a Date as older than the published one only if apt would ignore the suite.
+"""P6: publish refuses a Date as older than the published one only if apt would ignore the suite.
 
 Trigger: a suite whose Date has the full name of the month follows one with the abbreviation. apt accepts both.
 Expected: publish accepts the suite if apt does. In the control both dates have the abbreviation.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R1, R7, C2, O2: a withdrawal takes effect, and its command returns, whatever the state of the archive.
+"""A withdrawal takes effect, and its command returns, whatever the state of the archive.
 
 Trigger: the archive's file system stops answering reads of .pkgswarm/state, or with --write its writes.
 Expected: `withdraw` exits 0 with a warning, the origin refuses the file, and the archive gets the withdrawal when it returns.

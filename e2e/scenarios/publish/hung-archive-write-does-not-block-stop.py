@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K8, C2: SIGTERM stops the origin cleanly, and a repeated publish completes the interrupted one.
+"""SIGTERM stops the origin cleanly, and a repeated publish completes the interrupted one.
 
 Trigger: the archive's file system stops answering while a publish writes .pkgswarm/state.
 With --restart, it stops while a restarted origin reads that file.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C2, C7: a hung archive blocks only the publish that accesses it, and that publish overwrites nothing newer later.
+"""A hung archive blocks only the publish that accesses it, and that publish overwrites nothing newer later.
 
 Trigger: a publish hangs while it opens a new package, and nobody interrupts it. Another directory is published.
 With --frozen, it hangs in a write to the frozen archive. The origin restarts, and withdraws a package before the thaw.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C5, O6: `publish --keyring` checks a suite as apt does, so it publishes one that apt and the previous release accept.
+"""`publish --keyring` checks a suite as apt does, so it publishes one that apt and the previous release accept.
 
 Trigger: Packages.xz has a BCJ filter, Packages.gz has zero padding, an empty index has a Packages.gz of zero bytes, or
 the operator of a relation has a space.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C5, O6: `publish --keyring` accepts an index if and only if apt 2.6 and apt 3 both do.
+"""`publish --keyring` accepts an index if and only if apt 2.6 and apt 3 both do.
 
 Trigger: Packages has an unusual compressed form, relation or comment.
 Control: it has none.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C5: `publish --keyring` accepts a suite only if apt 2.6 and apt 3 both do.
+"""`publish --keyring` accepts a suite only if apt 2.6 and apt 3 both do.
 
 Trigger: the signature's armor has a wrong checksum, which gpgv rejects. The keyring has the signing key twice, first
 without and then with its revocation, which sqv rejects. Control: neither defect.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C15, C1: stored content that a publish adds again is verified before the acknowledgement.
+"""Stored content that a publish adds again is verified before the acknowledgement.
 
 Trigger: the stored copy of a live package is corrupt, and the next generation adds a symlink to that package.
 Control: it adds a copy of the package.

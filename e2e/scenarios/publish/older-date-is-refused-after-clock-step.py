@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C4: a suite with an older Date than the published one is not published, because apt would silently ignore it.
+"""A suite with an older Date than the published one is not published, because apt would silently ignore it.
 
 Trigger: the clock of the origin's host, which also signs the suite, steps back by two days. The three voters'
 clocks stay right. The next suite therefore has a Date that is two days before the published one.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""K8: SIGTERM stops an idle origin cleanly.
+"""SIGTERM stops an idle origin cleanly.
 
 Trigger: the archive's file system stops answering, as a lost network mount does. No command runs.
 Expected: the origin exits with code 0 within 15 s of SIGTERM. The control keeps the archive available.

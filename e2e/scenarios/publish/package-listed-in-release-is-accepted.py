@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C2, C4, C6, O6: a consistent archive, which apt and the previous release accept, is published.
+"""A consistent archive, which apt and the previous release accept, is published.
 
 Trigger: the package is beside its index below dists/, and Release lists every file of the suite, as scripts with `find` do.
 Control: Release lists only the indexes.

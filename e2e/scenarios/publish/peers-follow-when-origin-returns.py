@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B8, B9, B11: peers wait for an origin that stopped after an acknowledgement, and follow once it returns.
+"""Peers wait for an origin that stopped after an acknowledgement, and follow once it returns.
 
 Trigger: the origin is killed after the acknowledgement, before three paused peers have fetched anything. It starts again
 30 s later, without the archive directory. Control: the origin keeps running.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C4: a publish is refused if a live or retained package path has new bytes.
+"""A publish is refused if a live or retained package path has new bytes.
 
 Trigger: an export has removed dists/ and has rebuilt a listed package when a publish runs. The next publish has dists/ again.
 Control: no publish runs while dists/ is absent.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C15: stored content that a publish adds again, as after a rename, is verified before the acknowledgement.
+"""Stored content that a publish adds again, as after a rename, is verified before the acknowledgement.
 
 Trigger: the archive is on tmpfs. The stored copy of a live package is corrupt, and the next generation renames the package.
 Control: the archive is on the disk.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C11: a restarted voter, whose disk may be a backup, votes only after it has caught up.
+"""A restarted voter, whose disk may be a backup, votes only after it has caught up.
 
 Trigger: of three voters, one is down and another restarts with an intact disk.
 Expected: the publish fails within 30 s and names both; a new peer still gets the acknowledged file; and the publish

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C11, B8: a publish needs only a majority of the voters.
+"""A publish needs only a majority of the voters.
 
 Trigger: in a swarm of one year, the trackers restart together. Two stay up, and the third then restarts every 4 s.
 The operator publishes 400 MB.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R7, R12: an origin serves its store and takes withdrawals, whatever the state of the archive.
+"""An origin serves its store and takes withdrawals, whatever the state of the archive.
 
 Trigger: the archive's file system does not answer at the origin's first start after `rotate-key`.
 Expected: the origin answers `status` within 120 s, serves a package, and `withdraw` exits 0. The control omits the rotation.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R7, R9: a publish omits a withdrawn file with a warning, and does not fail because of it.
+"""A publish omits a withdrawn file with a warning, and does not fail because of it.
 
 Trigger: a package is withdrawn after a publish has started, and before that publish reads it.
 With --imported, the publish has copied the package, and is still reading an index. --undo also undoes that withdrawal.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B8, C2: a publish does not replace an acknowledged generation with an earlier state of the same archive.
+"""A publish does not replace an acknowledged generation with an earlier state of the same archive.
 
 Trigger: an origin has read the archive, and pauses before its commit. The archive changes, a second origin publishes it,
 and the first one resumes. In the control the archive does not change.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B1, C1: the origin stores a reflink where the file system has them, and a later write to the archive does not reach it.
+"""The origin stores a reflink where the file system has them, and a later write to the archive does not reach it.
 
 Trigger: the archive and the state directory are on one XFS file system. A published file is then overwritten in place.
 Expected: the publish needs less than half of the file's size, and the origin serves the published bytes.

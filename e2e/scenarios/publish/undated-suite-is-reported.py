@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C4, C5: publish --keyring does not silently acknowledge a suite that apt ignores as older than the published one.
+"""Publish --keyring does not silently acknowledge a suite that apt ignores as older than the published one.
 
 Trigger: a signed suite without a Date follows one with a Date, which apt has already fetched. Every clock is right.
 Expected: apt sees the new version, or publish names the Date in a refusal. In the control the suite has a Date.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C1, C15: a publish does not acknowledge a stored copy that it has found corrupt.
+"""A publish does not acknowledge a stored copy that it has found corrupt.
 
 Trigger: the origin's copy of a package is corrupt, and its store is read-only, as after errors=remount-ro.
 The operator publishes the unchanged archive. This variant races with the restore loop.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C4, O6: files that are neither listed nor named .deb, .udeb or .ddeb may change, also after an upgrade.
+"""Files that are neither listed nor named .deb, .udeb or .ddeb may change, also after an upgrade.
 
 Trigger: release 0.2.0 published an unlisted installer image with the name netboot-x86_64.tar.gz, and replaced it.
 The upgraded origin publishes the next image.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R1: a withdrawal reaches the archive that mirrors copy.
+"""A withdrawal reaches the archive that mirrors copy.
 
 Trigger: the archive's directory is an empty mount point during the withdrawal. With --missing it does not exist.
 With --restart the origin also restarts before the archive returns.

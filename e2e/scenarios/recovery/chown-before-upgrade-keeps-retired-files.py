@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O6, S11, B14: a peer of the previous release keeps retired packages for 32 generations.
+"""A peer of the previous release keeps retired packages for 32 generations.
 
 Trigger: while an exporting f16bded peer is stopped, the servers are upgraded from f16bded together. The operator runs
 "chown -R" on the origin's state directory before it starts again. Nothing is restored or lost.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C10, C13: a voter with an intact disk catches up before it votes, because its key may have voted elsewhere.
+"""A voter with an intact disk catches up before it votes, because its key may have voted elsewhere.
 
 Trigger: a voter moves to a copy of its state directory, which accepts a head together with one other voter. That voter
 stops, the origin is restored, and the moved voter starts again in its unchanged first directory.

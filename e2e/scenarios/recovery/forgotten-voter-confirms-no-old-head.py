@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R6, C14, B9: a replaced only voter learns of its replacement within about 10 s of its return.
+"""A replaced only voter learns of its replacement within about 10 s of its return.
 
 Trigger: the only voter, which swarm.toml does not list, is stopped while it is replaced and the origin restarts.
 Control: the origin does not restart.

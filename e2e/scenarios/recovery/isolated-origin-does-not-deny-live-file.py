@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A12, O1: a live file gets 503, not 404, while a restored origin cannot know the newest generation.
+"""A live file gets 503, not 404, while a restored origin cannot know the newest generation.
 
 Trigger: the origin of a swarm without mirrors is restored from a backup of the previous generation. A firewall rejects
 its connections to the trackers. Its archive has the newest package, for which a client asks a peer with sharing = "lan".

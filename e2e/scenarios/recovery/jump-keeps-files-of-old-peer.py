@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O6, S11, B14: a peer of the previous release keeps retired packages for 32 generations.
+"""A peer of the previous release keeps retired packages for 32 generations.
 
 Trigger: while an exporting f16bded peer is stopped, the only voter loses its disk and the origin restarts and publishes.
 Expected: one generation after its retirement, the export of the returned peer still has a package.

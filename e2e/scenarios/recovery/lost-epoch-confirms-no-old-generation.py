@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G2, O4, B1: a peer confirms no replaced generation, raises the alert, and "rotate-key --stolen" with a publish repairs it.
+"""P6: a peer confirms no replaced generation, raises the alert, and "rotate-key --stolen" with a publish repairs it.
 
 Trigger: after two "rotate-key --stolen" on one day, the origin and the trackers are restored from earlier backups, and the key is
 rotated with --stolen again. A peer with the lost head was stopped meanwhile. Its epoch is above that of the new key.

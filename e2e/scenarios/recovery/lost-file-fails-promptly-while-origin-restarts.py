@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N14: a request for a file that no server and no peer has fails within 20 s.
+"""A request for a file that no server and no peer has fails within 20 s.
 
 Trigger: the origin is restored without its store, so a retired package is lost. While a held peer waits for that package,
 the origin restarts every 5 s. Each start begins its search again, during which it answers 503.

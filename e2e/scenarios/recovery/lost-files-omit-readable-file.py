@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O2: `lost_files` lists only the files that the origin lacks.
+"""`lost_files` lists only the files that the origin lacks.
 
 Trigger: reads of the origin's only copy of a retired package fail with EIO until two restores have failed.
 Expected: the package leaves `lost_files` within 2 s after it is served again. The control injects no error.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B8, B9, O3: after a joint restore, a lost head does not replace the archive that a later publish acknowledged.
+"""After a joint restore, a lost head does not replace the archive that a later publish acknowledged.
 
 Trigger: the origin and the trackers are restored while the only peer, which has later generations, is stopped.
 The operator publishes the archive of the backup, which the origin acknowledges as unchanged. The peer returns.

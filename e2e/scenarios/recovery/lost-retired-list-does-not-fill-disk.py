@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C2: after a publish has failed on a full disk, one that fits succeeds.
+"""After a publish has failed on a full disk, one that fits succeeds.
 
 Trigger: the origin has lost catalog.db, and neither it nor the tracker has the retired list.
 Control: it has lost nothing.

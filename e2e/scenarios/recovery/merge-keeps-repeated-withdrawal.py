@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R2, R7: the roster changes of a restored origin are merged with those that it missed, and the latest one applies.
+"""The roster changes of a restored origin are merged with those that it missed, and the latest one applies.
 
 Trigger: a file is withdrawn, the origin is backed up, and the withdrawal is undone. The origin is restored while the
 trackers are stopped, and the file is withdrawn again, which exits 0. The trackers start again.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R2, R12: a rotation keeps the swarm, and reverts no confirmed roster change.
+"""A rotation keeps the swarm, and reverts no confirmed roster change.
 
 Trigger: the root key's machine has no network, and keeps one working directory, as in "Rotate the signing key". A recovery from
 a theft is refused for replaced voters, so missed-changes.json is copied there and the command is repeated. Later two more voters

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C9, C13: no generation is signed twice, even if every voter loses its disk.
+"""No generation is signed twice, even if every voter loses its disk.
 
 Trigger: the origin is paused after the only voter has accepted a head, and the publish is canceled. The voter releases
 that head to a peer, which then stops. The voter loses its disk. The origin resumes, and publishes another archive.

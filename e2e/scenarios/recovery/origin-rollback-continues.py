@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O6, C2: an origin that is rolled back to the previous release keeps publishing.
+"""An origin that is rolled back to the previous release keeps publishing.
 
 Trigger: this release publishes a suite whose InRelease was written 3 s after its Date. The origin is rolled back.
 The control restarts the same release.

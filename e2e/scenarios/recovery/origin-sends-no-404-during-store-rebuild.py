@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B8, C8, S6: an origin that rebuilds its store.db does not deny the files that it has.
+"""An origin that rebuilds its store.db does not deny the files that it has.
 
 Trigger: store.db is truncated while the origin is stopped. Its retired files are requested from its start on.
 Expected: each request gets 200, or 503 until the file is hashed. With --control store.db stays intact.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B8: an acknowledged generation survives a restart of the origin.
+"""An acknowledged generation survives a restart of the origin.
 
 Trigger: the origin's disk is full, and its catalog has a head that its state file lacks, as after a failed write.
 Expected: the origin starts, and serves that generation. The control's disk has space.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B10, C11, O2: without a tracker majority, a restored origin still delivers the files that its store has.
+"""Without a tracker majority, a restored origin still delivers the files that its store has.
 
 Trigger: the origin is restored from a backup of the previous generation, while two of three trackers are stopped.
 A peer has sharing = "lan". One client asks it for the nine newest packages, and a second client for 30 that the backup has.

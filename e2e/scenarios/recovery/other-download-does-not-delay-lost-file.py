@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N14: a request for a file that no server and no peer has fails within 20 s, also beside another download.
+"""A request for a file that no server and no peer has fails within 20 s, also beside another download.
 
 Trigger: a retired package is lost, and the origin restarts every 5 s, so that it keeps searching and answers 503.
 A held peer requests that package while it slowly receives another from a mirror.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B1, B16, C9: no piece number is signed twice, even with two origins and after the loss of the newest head.
+"""No piece number is signed twice, even with two origins and after the loss of the newest head.
 
 Trigger: the first origin is paused while its publish reads the archive. A second origin publishes, and a peer receives
 that head and stops. The second origin and the trackers lose their disks. The first origin resumes its publish.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C8, R12, O6: the origin serves retired files for 28 generations, also after an upgrade and a key rotation.
+"""The origin serves retired files for 28 generations, also after an upgrade and a key rotation.
 
 Trigger: an origin of 4d16dda publishes three generations, is upgraded with its disk, and runs 'rotate-key --stolen' and a publish.
 With --restored, the current release publishes them, and the origin is restored from a backup of generation 2. The guide recommends the rotation there.

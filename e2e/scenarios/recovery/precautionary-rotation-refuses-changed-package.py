@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C4: a publish is refused if a live package path has new bytes, or if Date is older than the published one.
+"""A publish is refused if a live package path has new bytes, or if Date is older than the published one.
 
 Trigger: it is the first publish after `rotate-key --stolen` without `--offline`, which trusts the previous key.
 This origin has published every generation.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C2, C13, B1: a wrong clock neither blocks publishing after its correction, nor lowers or exhausts the numbers.
+"""A wrong clock neither blocks publishing after its correction, nor lowers or exhausts the numbers.
 
 Trigger: one publish follows a joint restart while the origin's clock is 10 years ahead. With --all-clocks the trackers'
 clocks are ahead too. The clocks are corrected, and the servers are later restored while the newest head is unreachable.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C8, B14: the origin serves retired files for 28 generations.
+"""The origin serves retired files for 28 generations.
 
 Trigger: a generation replaces an installer image. The origin then rebuilds a damaged catalog.db; its store is intact.
 Control: the origin only restarts.

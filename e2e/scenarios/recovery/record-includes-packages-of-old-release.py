@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C8, O1, O6: with the archive's .pkgswarm/published-entries, the recovery from a theft keeps the genuine retired packages.
+"""With the archive's .pkgswarm/published-entries, the recovery from a theft keeps the genuine retired packages.
 
 Trigger: a swarm of 4d16dda publishes two generations, is upgraded with its disks and publishes a third, which writes that
 file. The origin is then restored from its three key files, runs "rotate-key --offline --stolen" and publishes.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B1, B16, C9, C13: no number is signed twice, even if every voter loses its disk.
+"""No number is signed twice, even if every voter loses its disk.
 
 Trigger: the origin is paused after the three voters have accepted a head. They release it to a peer, which then stops.
 The voters lose their disks, and two of them start. The origin resumes; they refuse its commit, because they are catching up.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B8, C9, O3: after a joint restore, a lost head does not replace the archive that a later publish acknowledged.
+"""After a joint restore, a lost head does not replace the archive that a later publish acknowledged.
 
 Trigger: the servers are upgraded from 4d16dda and backed up. The origin is downgraded to f16bded and publishes. "cp -a" then restores
 the backups over the existing files, while the only peer is stopped. The current release publishes a new archive, and the

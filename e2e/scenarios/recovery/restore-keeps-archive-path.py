@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R1, R7, O1: an origin that was restored from a backup of any age writes a withdrawal to the archive.
+"""An origin that was restored from a backup of any age writes a withdrawal to the archive.
 
 Trigger: the whole state directory is backed up, and the archive is then moved and published from its new directory.
 The origin is restored from that backup, and withdraws a file before its first publish.

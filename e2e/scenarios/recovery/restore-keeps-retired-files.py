@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C8, B14 (known as JA8): the origin serves retired files for 28 generations.
+"""The origin serves retired files for 28 generations.
 
 Trigger: the origin is restored from the guide's three-file backup, and only its two replicas have a retired package.
 Expected: a peer that is held one generation behind still gets it. The control restores the whole state directory.

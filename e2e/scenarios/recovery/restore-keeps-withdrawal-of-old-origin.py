@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R2, R7, O1, O6: a restored origin reverts no withdrawal.
+"""A restored origin reverts no withdrawal.
 
 Trigger: the previous release made the withdrawal. After the upgrade of every node, the origin is restored
 from an earlier backup and changes its roster while the trackers are down.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R2, R7: a restored origin reverts no withdrawal.
+"""A restored origin reverts no withdrawal.
 
 Trigger: a package was withdrawn under the previous release. Every node is then upgraded. The origin is restored from a
 backup older than the withdrawal, and its operator changes the origin's URL while no tracker is reachable.

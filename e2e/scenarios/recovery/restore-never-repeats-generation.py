@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C9, B8: no generation is signed twice, and a lost head never replaces an acknowledged one.
+"""No generation is signed twice, and a lost head never replaces an acknowledged one.
 
 Trigger: the origin and the trackers are restored while the only peer with the newest head is stopped.
 With --snapshot the origin's backup is a file system snapshot from before the first publish.

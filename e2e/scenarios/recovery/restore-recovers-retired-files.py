@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O2, C8: an origin on an empty disk recovers each retired file that a peer or mirror has, and lists the others.
+"""An origin on an empty disk recovers each retired file that a peer or mirror has, and lists the others.
 
 Trigger: the origin is restored from the guide's three-file backup. Of three retired packages, a peer has one, a mirror
 has one, and nobody has the third.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C1, O1, O2: an acknowledged index is at a tracker majority, and a backup restores an origin that can publish.
+"""An acknowledged index is at a tracker majority, and a backup restores an origin that can publish.
 
 Trigger: one bit of each index object of the only voter flips. `publish --verify` then acknowledges the unchanged
 archive. The origin is restored on an empty disk, while the archive and a mirror have every index object.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C8, O1: an origin that may be behind the trackers does not answer 404 for a published package.
+"""An origin that may be behind the trackers does not answer 404 for a published package.
 
 Trigger: the origin is restored from a backup that precedes the package, and no tracker answers.
 With --rotation, its key is also rotated offline.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O2, R9: a restored origin reads contents from the archive that its setting archive-directory names (publishing.md).
+"""A restored origin reads contents from the archive that its setting archive-directory names (publishing.md).
 
 Trigger: after a backup of the whole state directory, the archive's files move to another disk, which leaves the previous
 directory empty, and are published unchanged. A file is withdrawn, and the origin is restored and undoes the withdrawal.

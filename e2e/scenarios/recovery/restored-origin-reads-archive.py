@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R9, O2: after "withdraw --undo", the origin restores the file from the archive.
+"""After "withdraw --undo", the origin restores the file from the archive.
 
 Trigger: the only mirror is an exporting peer, which deletes a withdrawn file. The origin is restored from the guide's
 three-file backup, and has the setting archive-directory. The operator undoes the withdrawal before the next publish.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C4: the publish after a theft refuses new bytes for a package, or an older Date, if the origin has a record of the earlier one.
+"""The publish after a theft refuses new bytes for a package, or an older Date, if the origin has a record of the earlier one.
 
 Trigger: the origin is restored from its three key files, and runs "rotate-key --offline --stolen". The archive's
 .pkgswarm/published-entries records the live package, which is then rebuilt with other bytes under the same version.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D4: `withdraw` also withdraws a file's deltas, which contain its new bytes.
+"""`withdraw` also withdraws a file's deltas, which contain its new bytes.
 
 Trigger: the origin is restored while the trackers are stopped, so it has no index yet. A package is withdrawn by its
 hash. The trackers start again, and the archive is published.

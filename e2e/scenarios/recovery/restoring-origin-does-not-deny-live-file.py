@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O2, B10: a live file that the archive of a restored origin has gets no 404.
+"""A live file that the archive of a restored origin has gets no 404.
 
 Trigger: the origin is restored from a backup of its whole state directory, and starts before the trackers answer. The backup
 lacks a package whose withdrawal was undone later, and the mirror stalls on it. Only the archive has the newest package.

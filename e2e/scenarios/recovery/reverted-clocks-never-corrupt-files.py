@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P1, O4: if a joint restore also reverts every clock, piece numbers can repeat, but no node serves wrong bytes.
+"""P1: if a joint restore also reverts every clock, piece numbers can repeat, but no node serves wrong bytes.
 
 Trigger: the swarm is 3 years old, so its number clock is slow. The origin and the trackers are restored while the only
 peer with the newest head is stopped, and their clocks are set back to the time of that head's publish.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R12, R14: a node rejects the previous key once it has seen the new certificate.
+"""A node rejects the previous key once it has seen the new certificate.
 
 Trigger: a peer is stopped during a rotation. The revoked key then withdraws a package, and the peer receives that roster
 from a mirror while the other servers are stopped.

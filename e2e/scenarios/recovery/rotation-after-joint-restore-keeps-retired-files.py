@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C8, O3, B14: files of the generations that restored trackers have lost stay available for their retention.
+"""Files of the generations that restored trackers have lost stay available for their retention.
 
 Trigger: after a backup of the origin and the trackers, one generation adds a package and the next retires it. Those servers
 are restored, and the operator runs "rotate-key --stolen", as the guide advises. Two replicas have the package.

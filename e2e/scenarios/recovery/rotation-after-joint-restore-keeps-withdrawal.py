@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R2, R7, R13, O1: withdrawals survive a rotation, even from an old backup.
+"""Withdrawals survive a rotation, even from an old backup.
 
 Trigger: a majority confirms a withdrawal. The origin and the trackers are restored from earlier backups, and the operator
 runs "rotate-key --stolen", as the guide advises after such a restore.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R2, R12, O6: the first start after a rotation merges the roster changes that it missed, and machines upgrade one at a time.
+"""The first start after a rotation merges the roster changes that it missed, and machines upgrade one at a time.
 
 Trigger: the root key's machine, which has no network, still has the previous release. It runs "rotate-key --offline" with a copy of "state"
 that precedes the replacement of two voters. The origin and the trackers have the current release.

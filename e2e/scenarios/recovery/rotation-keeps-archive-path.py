@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R1, R7, O1: an origin that was restored from a backup of any age writes a withdrawal to the archive.
+"""An origin that was restored from a backup of any age writes a withdrawal to the archive.
 
 Trigger: after a backup of the whole state directory, the archive is copied to another directory and published from there.
 The origin is restored, rotates its key, and withdraws a file before its first publish.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R2, R9, O1: a restored origin reverts no roster change, --undo restores the file, and a backup of any age is safe.
+"""A restored origin reverts no roster change, --undo restores the file, and a backup of any age is safe.
 
 Trigger: withdraw, backup, withdraw --undo; then restore the backup, rotate-key --offline, and publish.
 Expected: the origin serves the file. The control makes the backup after the undo.

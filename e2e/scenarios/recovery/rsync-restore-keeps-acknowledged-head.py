@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B8, C9, O3: after a joint restore, a lost head does not replace the archive that a later publish acknowledged.
+"""After a joint restore, a lost head does not replace the archive that a later publish acknowledged.
 
 Trigger: the servers were upgraded from 4d16dda, and no peer of that release ever existed. They are restored from backups
 with "rsync -a --delete", which skips the unchanged swarm.toml and signing.key, while the only peer is stopped.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P2, R14: a thief's numbers cannot block a second recovery on one day, and no peer's generation decreases.
+"""P2: a thief's numbers cannot block a second recovery on one day, and no peer's generation decreases.
 
 Trigger: after a recovery from a theft, the new key is stolen too. The thief publishes with clocks that are 40 years
 ahead, only to a peer and to copies of the servers. The operator repeats "rotate-key --offline --stolen".

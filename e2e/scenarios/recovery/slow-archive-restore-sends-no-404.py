@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C15, O2: the origin answers 503, not 404, for a live file that it is still restoring.
+"""The origin answers 503, not 404, for a live file that it is still restoring.
 
 Trigger: the origin's copy of a package is corrupt, and the mirror has not synchronized yet. The archive has the
 package, but its file system takes 16 s to open it.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B1, B16, R14, O4: "If in doubt, run rotate-key --stolen before the first publish; it continues above every earlier number."
+""""If in doubt, run rotate-key --stolen before the first publish; it continues above every earlier number."
 
 Trigger: the origin and the trackers are restored from backups that precede an earlier "rotate-key --stolen",
 and the operator follows that advice. A peer that has the newest head is stopped during the restore.

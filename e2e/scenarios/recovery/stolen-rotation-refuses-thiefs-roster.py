@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R14: "rotate-key --stolen" does not certify a thief's roster unless the operator names it.
+""""rotate-key --stolen" does not certify a thief's roster unless the operator names it.
 
 Trigger: a second origin with the stolen key adds a mirror and undoes a withdrawal. The genuine origin follows that roster,
 and its operator withdraws another file. With --offline, the rotation has that flag, but `state` is not restored.

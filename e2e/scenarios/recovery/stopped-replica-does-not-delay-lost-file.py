@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N14: a request for a file that nobody has fails in bounded time, also beside a stopped replica and other downloads.
+"""A request for a file that nobody has fails in bounded time, also beside a stopped replica and other downloads.
 
 Trigger: a retired package is withdrawn and restored, so that it is lost. One of two replicas stops.
 Six held peers request that package while they slowly receive another from a peer.

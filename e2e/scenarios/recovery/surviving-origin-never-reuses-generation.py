@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C9, B1: no generation is signed twice, even with two origins and after the loss of the newest head.
+"""No generation is signed twice, even with two origins and after the loss of the newest head.
 
 Trigger: the first origin publishes, and is then paused. A second origin publishes the next generation, whose head a
 peer receives before it stops. The second origin and the trackers lose their disks. The first origin resumes and publishes.

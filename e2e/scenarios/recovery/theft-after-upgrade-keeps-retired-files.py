@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C8, R14, O6: the recovery from a theft keeps the files that release 0.2 published, and ends the thief's.
+"""The recovery from a theft keeps the files that release 0.2 published, and ends the thief's.
 
 Trigger: an origin of 4d16dda publishes three generations and is upgraded. A thief publishes a package, and the origin follows.
 The key is rotated with '--offline --stolen'. With --after-precaution, a rotation with only '--stolen' and a publish precede that.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R13, R14: the guide's recovery from a theft completes, and keeps the withdrawals.
+"""The guide's recovery from a theft completes, and keeps the withdrawals.
 
 Trigger: the operator withdraws a file after the backup of "state". A second origin with the stolen key replaces two of three voters
 with its own, which then stop. The operator follows "After a theft" while all three original voters run and have the withdrawal.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C8, B14, R12: the recovery from a stolen key, which ends the thief's retired paths, keeps the genuine retired files.
+"""The recovery from a stolen key, which ends the thief's retired paths, keeps the genuine retired files.
 
 Trigger: a package is retired, and a peer is held on the generation that has it. The key is rotated with --stolen, and the
 archive is published. With --lost-catalog the origin has also lost catalog.db. The control rotates without --stolen.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C8, O1, R12: the origin serves retired files for 28 generations, also after the recovery from a theft.
+"""The origin serves retired files for 28 generations, also after the recovery from a theft.
 
 Trigger: the origin publishes three generations, is restored from a backup of its whole state directory at generation 2,
 and runs 'rotate-key --offline --stolen' and a publish. With --key-backup, the backup has only the three documented files.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O6, S11, B14: nodes of the previous release interoperate, and keep retired packages for 32 generations.
+"""Nodes of the previous release interoperate, and keep retired packages for 32 generations.
 
 Trigger: a f16bded swarm with one voter is upgraded in the documented order: the tracker, then the origin. Its exporting peer is not upgraded yet.
 With --outage, three upgraded voters and the origin restart together instead.

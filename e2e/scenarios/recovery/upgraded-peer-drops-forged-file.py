@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B11, R14, O6: the publish after "rotate-key --offline --stolen" replaces whatever the thief published.
+"""The publish after "rotate-key --offline --stolen" replaces whatever the thief published.
 
 Trigger: a 4d16dda replica exports the thief's package, switches to the recovery's generation, and is then upgraded.
 Expected: one publish later, it neither serves nor exports that package. The control upgrades it before the recovery.

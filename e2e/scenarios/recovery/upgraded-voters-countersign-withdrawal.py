@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R2, R7: a withdrawal from before the upgrade is countersigned, and survives a joint restore and a rotation.
+"""A withdrawal from before the upgrade is countersigned, and survives a joint restore and a rotation.
 
 Trigger: servers of f16bded confirm a withdrawal. The origin is upgraded first and withdraws a second file, then the trackers.
 During their outage it withdraws a third. All servers are restored from earlier backups and the key is rotated with --stolen,

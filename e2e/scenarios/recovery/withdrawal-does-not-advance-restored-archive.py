@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B10: the state in an archive names a generation whose packages that archive has.
+"""The state in an archive names a generation whose packages that archive has.
 
 Trigger: a symbolic link selects the archive's snapshot. After a publish of the second snapshot, the
 operator switches the link back to the first one, and withdraws another package. The mirror synchronizes, and the servers stop.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C15: a publish verifies every stored file only while no replica is complete, and a replica repairs a corrupt one.
+"""A publish verifies every stored file only while no replica is complete, and a replica repairs a corrupt one.
 
 Trigger: the origin's copy of a large package is corrupt at a publish that adds a small one. The archive is then deleted.
 Expected: the publish reads less than the large package, and the origin serves that package from a replica's copy.

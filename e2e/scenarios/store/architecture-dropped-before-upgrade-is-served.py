@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C8, O6: the origin serves retired files, also after it has rebuilt its catalog.
+"""The origin serves retired files, also after it has rebuilt its catalog.
 
 Trigger: release 0.2.0 removes an architecture. The upgraded origin publishes, and then loses catalog.db.
 Control: the current release removes it.

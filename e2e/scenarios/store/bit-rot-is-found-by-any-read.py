@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B2, B3: bit rot ends at the next read through the peer, "verify" or scrub. The peer never delivers the corrupt bytes.
+"""Bit rot ends at the next read through the peer, "verify" or scrub. The peer never delivers the corrupt bytes.
 
 Trigger: one byte of an exported package changes on disk, and its size and times stay. The origin is down.
 A client then requests it. With --verify the operator runs that command, and with --scrub the peer restarts.

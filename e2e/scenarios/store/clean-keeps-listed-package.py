@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S12: "clean" keeps the stored packages that apt's lists name.
+""""clean" keeps the stored packages that apt's lists name.
 
 Trigger: after a publish, a second apt, as in a container, refreshes through the same peer. The first apt keeps its lists.
 Expected: after "clean", the first apt still downloads its candidate while the origin is down. "clean --all" deletes it.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S11: a peer keeps a retired package for --retained-generations after its last retirement.
+"""A peer keeps a retired package for --retained-generations after its last retirement.
 
 Trigger: while the peer is stopped, a package that it has stored as retired returns, and is retired again 12 generations later.
 Expected: the package outlives the next collection. The control keeps the peer running.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S7, S12: "verify" counts only damaged files, not the retired files that "clean" has deleted.
+""""verify" counts only damaged files, not the retired files that "clean" has deleted.
 
 Trigger: the peer has one free file descriptor during "clean", which therefore fails after it has deleted the files.
 Expected: once the limit is restored, "verify" finds no corrupt file.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A10, A12, K8: a request for a file that the peer cannot read ends with 503 or a closed connection.
+"""A request for a file that the peer cannot read ends with 503 or a closed connection.
 
 Trigger: the file system of the peer's state directory fails, so that reads and renames return EIO. A client then
 requests a stored package, and disconnects after 5 s at most.

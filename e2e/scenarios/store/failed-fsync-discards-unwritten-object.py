@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C2, C7: a publish that is repeated after a failed sync leaves an intact .pkgswarm/ on the archive's disk.
+"""A publish that is repeated after a failed sync leaves an intact .pkgswarm/ on the archive's disk.
 
 Trigger: the archive's thin pool is exhausted during a publish. It is extended, and the publish is repeated.
 The page cache then loses the objects, and one more publish follows.

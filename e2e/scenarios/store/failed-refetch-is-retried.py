@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S7: a corrupt file is deleted, and is fetched again if it is live (peer.md).
+"""A corrupt file is deleted, and is fetched again if it is live (peer.md).
 
 Trigger: "verify" finds a corrupt live package while the origin, the only source, is stopped. The origin then returns.
 Expected: the file is complete again within 20 s, or at the latest after a repeated "verify" has exited 0.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A10: a peer serves a stored file that it may read.
+"""A peer serves a stored file that it may read.
 
 Trigger: the replica runs without privileges, and the exported files, which are links into its store, get another owner.
 The control keeps the owner.

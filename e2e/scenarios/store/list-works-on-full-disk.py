@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S5: on a full disk, `list` still shows the complete files.
+"""On a full disk, `list` still shows the complete files.
 
 Trigger: the peer's file system has no free block. The control leaves space.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S2, S12: `clean` keeps the files of the generation whose release file was served last.
+"""`clean` keeps the files of the generation whose release file was served last.
 
 Trigger: the peer loses peer.json and its backup after a later generation has retired such a file.
 Expected: `clean` keeps the file. With --keep-backup only peer.json is lost.

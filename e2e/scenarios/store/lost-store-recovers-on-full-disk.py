@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E4, E5, E7: a lost store is relinked from the export, and a replica without space retries by itself.
+"""A lost store is relinked from the export, and a replica without space retries by itself.
 
 Trigger: the store of a stopped replica is deleted, and its ext4 file system has no free block at the next start.
 With --databases, store.db and catalog.db are deleted instead.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S5, M7: a command that fails because of a full disk names that cause.
+"""A command that fails because of a full disk names that cause.
 
 Trigger: a peer starts without catalog.db on an ext4 file system that has no free block.
 Expected: list succeeds, or reports the lack of space. In the control the disk has space.

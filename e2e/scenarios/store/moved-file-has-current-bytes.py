@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B4, B11, A13: a path that is live in the peer's generation is answered with that generation's bytes.
+"""A path that is live in the peer's generation is answered with that generation's bytes.
 
 Trigger: a source tarball is in the pool before any index lists it. While a peer is stopped, one generation replaces its content, and the next lists it in Sources.
 The peer has not loaded the source section. With --unconventional-name, the file's name does not tell its section.

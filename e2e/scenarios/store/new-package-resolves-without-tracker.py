@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A12, N6: a path gets 404 only if a source has confirmed that the generation without it is the newest.
+"""A path gets 404 only if a source has confirmed that the generation without it is the newest.
 
 Trigger: the peer reaches no tracker, and a client requests a package between its publish and the peer's next poll.
 Expected: 200 for that package, and 404 for two paths that do not exist.

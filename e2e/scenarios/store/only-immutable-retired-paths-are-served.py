@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C8, B14, B4: a retired package stays available. A retired mutable path gets 404 as on a mirror, so that no generations mix.
+"""A retired package stays available. A retired mutable path gets 404 as on a mirror, so that no generations mix.
 
 Trigger: a publish removes a package and an installer image outside dists/ and pool/. The peer has stored both.
 Expected: the peer serves the package, and answers the image's path as the mirror does. The control keeps the image.

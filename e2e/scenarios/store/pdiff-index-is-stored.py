@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B4, S13: the generation that a peer shows includes the apt indexes that its clients use.
+"""The generation that a peer shows includes the apt indexes that its clients use.
 
 Trigger: apt also fetches Contents, as with apt-file, and the archive has pdiffs for it. The peer switches to generation 2
 and is put on hold. Later publishes replace the indexes at the mirror and end their retention. Then "apt update" runs.

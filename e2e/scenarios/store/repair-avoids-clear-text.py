@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A7: for an https source, no package is requested in clear text.
+"""For an https source, no package is requested in clear text.
 
 Trigger: apt installs a package from an https source through the peer, and the roster has an http mirror.
 After a restart `verify` finds the stored package corrupt. The control leaves it intact.

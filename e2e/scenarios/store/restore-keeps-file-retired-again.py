@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C8, O1: the origin serves a retired file for --retained-generations, and a backup of any age is safe.
+"""The origin serves a retired file for --retained-generations, and a backup of any age is safe.
 
 Trigger: a package is retired, the origin is backed up, a rollback adds the package again, and a later generation retires it again.
 The origin is then restored from the backup, which contains the file.

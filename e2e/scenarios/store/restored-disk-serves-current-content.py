@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B5 (JA10): the gateway answers no mutable path from an earlier generation.
+"""The gateway answers no mutable path from an earlier generation.
 
 Trigger: the state directory is replaced with an older copy, and the peer starts while no server answers.
 Expected: it does not answer from the earlier generation.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B5: a peer's generation never decreases on an intact disk, and is marked unconfirmed until a source answers.
+"""A peer's generation never decreases on an intact disk, and is marked unconfirmed until a source answers.
 
 Trigger: the state directory is replaced with an older copy, and the peer starts while no server answers.
 Expected: status marks the earlier generation as unconfirmed, and the gateway refuses its mutable paths. Once the servers

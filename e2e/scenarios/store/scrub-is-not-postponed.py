@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B3, C15: the periodic scrub deletes corrupt data, also on a machine that is suspended or often restarted.
+"""The periodic scrub deletes corrupt data, also on a machine that is suspended or often restarted.
 
 Trigger: a bit flips in a peer's stored file, and its last scrub becomes two days old while its timers do not advance,
 as during a suspension. With --restart-peer, an overdue peer is instead killed every 4 s. With --restart-origin,

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B3: the scrub verifies every stored file once a day, and the day includes the time for which the machine is off.
+"""The scrub verifies every stored file once a day, and the day includes the time for which the machine is off.
 
 Trigger: the power fails just after a scrub, during which the kernel has written back dirty pages. With --interrupt the
 peer is instead killed during the scrub. Two days pass, which the script simulates with the modification times in the

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S11, S17: retired packages are collected, also on a peer that never runs for long.
+"""Retired packages are collected, also on a peer that never runs for long.
 
 Trigger: with a retention of 2 generations, the peer restarts after every 5 of 30. The control does not restart it.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B7, B14, S11: a peer answers a retired package that it has stored, also while no server is reachable.
+"""A peer answers a retired package that it has stored, also while no server is reachable.
 
 Trigger: the archive has two architectures, and a package whose file name does not end with its architecture. The peer
 stores it, the next generation retires it, and the servers stop.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B2: every file that a peer lists as complete matches its hash.
+"""Every file that a peer lists as complete matches its hash.
 
 Trigger: verify finds a corrupt package, whose deletion fails with EIO from strace.
 Expected: list shows it as incomplete, or its stored copy is intact. In the control the deletion succeeds.

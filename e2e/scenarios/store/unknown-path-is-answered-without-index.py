@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A3, A12, A13: a peer that cannot find out whether a package exists answers 503, and does not delay apt.
+"""A peer that cannot find out whether a package exists answers 503, and does not delay apt.
 
 Trigger: the trackers are down, the origin's address answers 404, and the mirror has lost its index objects.
 A client of a new peer requests a retired package that the mirror has.

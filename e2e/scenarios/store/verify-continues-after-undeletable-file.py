@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B3, S7, E7: verify deletes the corrupt files of the store and the export.
+"""Verify deletes the corrupt files of the store and the export.
 
 Trigger: 8 of a replica's 40 packages are corrupt. The deletion of one of them fails, with EIO from strace.
 The operator runs verify twice.

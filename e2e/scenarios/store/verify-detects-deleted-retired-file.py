@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S7, E4, S11: "verify" counts a lost retired file, and an exporting peer links it back from its export.
+""""verify" counts a lost retired file, and an exporting peer links it back from its export.
 
 Trigger: another program deletes the blob of a retired package from the stores of a peer and of an exporting replica.
 Expected: "verify" reports it on the peer. The replica still exports it, and stores it again.

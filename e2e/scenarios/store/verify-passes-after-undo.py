@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S7: `verify` reports no corruption on a peer that has none.
+"""`verify` reports no corruption on a peer that has none.
 
 Trigger: a stored package is withdrawn, another one fills the store, and the withdrawal is undone at once.
 Expected: `verify` succeeds. The control omits the undo.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A4: apt uses its mirror after 0.8 s if the peer receives no data, and reached no mirror at its last attempt.
+"""apt uses its mirror after 0.8 s if the peer receives no data, and reached no mirror at its last attempt.
 
 Trigger: the machine of a running peer joins a network whose firewall rejects HTTP without apt's proxy.
 The trackers, which have other ports, stay reachable. A first download lets the peer fail at the mirror and the origin.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B12: a saturated origin sends the files that the mirrors lack in the order of their popularity.
+"""A saturated origin sends the files that the mirrors lack in the order of their popularity.
 
 Trigger: the origin's link has 1 Mbit/s. Six peers request the same two new packages, and four others one package each.
 Expected: the six have their packages before the origin has sent twice the size of those.

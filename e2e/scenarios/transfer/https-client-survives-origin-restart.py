@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A12, N14, B14: a download waits 20 s for a server that fails, and gets 404 only if every server lacks the file.
+"""A download waits 20 s for a server that fails, and gets 404 only if every server lacks the file.
 
 Trigger: apt's source uses https and the origin http. The peer is on hold, and only the origin still has the held package.
 The origin is down for the first 4 s of the installation.

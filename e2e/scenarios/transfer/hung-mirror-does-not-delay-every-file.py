@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E9: a stalled response moves to the origin, which then replaces that mirror for a minute.
+"""A stalled response moves to the origin, which then replaces that mirror for a minute.
 
 Trigger: no tracker answers, and the mirror's host drops all packets. The origin is idle. A client requests 40 packages
 of 200 kB on one connection, as apt does.

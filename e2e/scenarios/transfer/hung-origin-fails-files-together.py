@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N14, A4: a download fails after 20 s if no server that may have the file answers, so that apt uses its own mirror.
+"""A download fails after 20 s if no server that may have the file answers, so that apt uses its own mirror.
 
 Trigger: the origin's host drops all packets after a publish that the roster's mirror has not copied yet. A client
 requests 12 of the new packages on one connection, as apt does.

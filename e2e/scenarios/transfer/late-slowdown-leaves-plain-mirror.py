@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E8, E9: a slow response moves to the next mirror, also if the mirrors lack .pkgswarm/.
+"""A slow response moves to the next mirror, also if the mirrors lack .pkgswarm/.
 
 Trigger: the origin is stopped. Two mirrors have a package of 6 MB but no piece hash lists. The one that the peer asks
 first sends 600 kB at full speed and then 4 kB/s, at which the rest takes 22 minutes. The other is fast.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3 (P7): with spare mirror capacity, a client waits at most 1.25 times its mirror-only time plus 1 s.
+"""P7: with spare mirror capacity, a client waits at most 1.25 times its mirror-only time plus 1 s.
 
 Trigger: the origin is stopped, and two equal mirrors have a package but no piece hash lists. After 620 kB, the downlink,
 which all responses share, delivers 4 kB/s for 11 s, and then 45 kB/s.

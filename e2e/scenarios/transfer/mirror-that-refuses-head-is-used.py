@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B10: if no peer has a file, the peer takes it from a mirror that delivers it to apt.
+"""If no peer has a file, the peer takes it from a mirror that delivers it to apt.
 
 Kind of fault: a 403 for a HEAD probe counts as proof that the mirror lacks the file and its generation.
 Trigger: two of six mirrors have synchronized. They answer GET, but HEAD gets 403, as from an object store

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E8, E9: a slow response moves to the next mirror; probes repeat while that mirror fails (storage.md).
+"""A slow response moves to the next mirror; probes repeat while that mirror fails (storage.md).
 
 Trigger: the origin is stopped. Two mirrors have a package of 6 MB but no piece hash lists. The one that the peer asks
 first is fast, but answers that one request with 502. The other sends 4 kB/s, at which the package takes 25 minutes.

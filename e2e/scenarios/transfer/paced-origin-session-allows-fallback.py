@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B10, N13: a download that stays below 32 KiB/s falls back after at most 10 s.
+"""A download that stays below 32 KiB/s falls back after at most 10 s.
 
 Trigger: only the origin has a package of 2.5 MB. Another TCP transfer fills the origin's link of 10 Mbit/s, and the origin's
 session yields to its queue.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N14: a download fails after 1 to 10 s if every server lacks the file and it has no holder.
+"""A download fails after 1 to 10 s if every server lacks the file and it has no holder.
 
 Trigger: two peers request a retired package that nobody has any more. One has --sharing off, and also downloads an
 unrelated package from a third peer at a limited rate. Battery power and the monthly limit select the same mode.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A1, G1: pkgswarm leaves apt's other repositories unaffected.
+"""P6: pkgswarm leaves apt's other repositories unaffected.
 
 Trigger: the mirror's nginx allows 4 connections for each address, and also serves a second repository. The origin is slow.
 "apt-get update" runs while "apt-get download" fetches packages through the peer.

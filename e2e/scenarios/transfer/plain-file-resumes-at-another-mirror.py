@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E9, E10: a slow transfer moves to a faster mirror, which sends only the rest of the file.
+"""A slow transfer moves to a faster mirror, which sends only the rest of the file.
 
 Trigger: the origin is stopped, and three mirrors have no piece hash lists. They get the rates of RATES in the order in
 which the peer first requests the package, and a rate of 0 means that the mirror lacks it. The first always sends 4 kB/s.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A4: a late first piece sends apt to its mirror only if the peer reaches no mirror now.
+"""A late first piece sends apt to its mirror only if the peer reaches no mirror now.
 
 Trigger: a peer starts before its mirror has the archive. After the mirror's synchronization, each package takes 2 s to start.
 Expected: a request of the apt method with a timeout of 0.8 s gets 200. In the control the mirror is synchronized first.

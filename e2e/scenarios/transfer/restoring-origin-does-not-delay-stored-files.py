@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B10, O2: while the origin restores some files, peers get those that its store has.
+"""While the origin restores some files, peers get those that its store has.
 
 Trigger: the origin's store has lost ten retired packages, and its restore waits for a mirror that sends one at 4 kB/s.
 A peer has sharing = "lan". One client asks it for the other lost packages, and a second client for 30 live ones that

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B14: the upgrade of a lagging peer does not multiply into requests to every mirror.
+"""The upgrade of a lagging peer does not multiply into requests to every mirror.
 
 Trigger: a peer downloads 200 retired packages of one generation. Only the origin has them. The roster has 12 current
 mirrors, which answer after 0.1 s.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3, B14: a lagging client gets the retired packages that an idle mirror has without a wait for a slow origin.
+"""P7: a lagging client gets the retired packages that an idle mirror has without a wait for a slow origin.
 
 Trigger: a client gets a retired package that the mirrors lack, and then requests 29 more that they have.
 The origin's link has 1 Mbit/s.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S8: the store obeys --min-free-space.
+"""The store obeys --min-free-space.
 
 Trigger: the peer has a disk of 100 MB and --min-free-space=30MB. The origin is stopped, and two mirrors have a package
 of 60 MB but no piece hash lists. The one that the peer asks first sends the last 60 kB at 4 kB/s.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3: a silent origin does not delay the indexes that an idle mirror of the roster has.
+"""P7: a silent origin does not delay the indexes that an idle mirror of the roster has.
 
 Trigger: the trackers run and the mirror is current, but the origin is suspended before a new peer's first `apt update`.
 Expected: the peer's index downloads take under 4 s in total. The update takes under 5 s more than a concurrent one of stock apt,

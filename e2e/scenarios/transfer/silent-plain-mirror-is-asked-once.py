@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N14: a download fails after 20 s if no server that may have the file answers, so that apt uses its own mirror.
+"""A download fails after 20 s if no server that may have the file answers, so that apt uses its own mirror.
 
 Trigger: the origin is stopped. Two mirrors without .pkgswarm/ send the headers of a package, and no body.
 Expected: the request is answered after one timeout of 10 s per mirror plus those 20 s. The script allows 45 s.

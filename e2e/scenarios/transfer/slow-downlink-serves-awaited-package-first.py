@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B10, A4; the rule of group 4 (an awaited file is not starved by other downloads).
+"""Other downloads do not starve an awaited file.
 
 Trigger: a client pipelines 12 packages of 60 kB over a downlink of 40 kbit/s with a queue of 8 kB. Two mirrors and the
 origin are healthy. One package needs 13 s of that link.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3, B14: a slow holder does not delay a package that apt's idle mirror and the origin have.
+"""P7: a slow holder does not delay a package that apt's idle mirror and the origin have.
 
 Trigger: after `apt update`, a publish replaces a 1.6 MB package. The mirror has not synchronized yet, and sends 8 Mbit/s.
 The only holder of the earlier version has `--max-upload-rate 50kB/s`.

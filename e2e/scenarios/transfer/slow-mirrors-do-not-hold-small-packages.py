@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E9 (a slow response moves to the next mirror, then the origin), N13 (fallback below 32 KiB/s).
+"""A slow response moves to the next mirror, then the origin; fallback below 32 KiB/s.
 
 Trigger: 0.5 s into an upgrade of 150 packages of 60 kB, both mirrors become overloaded and send 6 kB/s each.
 The origin is healthy and idle.

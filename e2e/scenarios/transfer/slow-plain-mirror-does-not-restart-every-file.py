@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3, E8: a client waits at most 1.25 times its mirror-only time plus 1 s, also for a mirror without .pkgswarm/.
+"""P7: a client waits at most 1.25 times its mirror-only time plus 1 s, also for a mirror without .pkgswarm/.
 
 Trigger: the origin is stopped. One mirror has the packages but no piece hash lists, and sends 22 kB/s. The roster's other
 mirror refuses connections. A client requests two packages of 480 kB, one after the other.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E8, E9: a slow response moves to the next mirror, also among mirrors without .pkgswarm/.
+"""A slow response moves to the next mirror, also among mirrors without .pkgswarm/.
 
 Trigger: the origin is stopped. Two mirrors have the packages but no piece hash lists. The one that the peer asks first
 sends 4 kB/s, at which the package of 6 MB takes 25 minutes. The other is fast and idle.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""E8 (a mirror without .pkgswarm/ works), E9 (a slow response moves to the origin), N13 (fallback below 32 KiB/s).
+"""A mirror without .pkgswarm/ works; a slow response moves to the origin; fallback below 32 KiB/s.
 
 Trigger: the mirror lacks .pkgswarm/, and a download starts while the origin restarts, so no piece hash list arrives.
 The mirror then slows to 6 kB/s, and the origin is back and idle.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3: a stopped origin does not make apt wait for the end of the peer's download.
+"""P7: a stopped origin does not make apt wait for the end of the peer's download.
 
 Trigger: apt's source is a current http mirror outside the roster. The roster's mirror is one publish behind,
 and the origin stops after `apt update`.

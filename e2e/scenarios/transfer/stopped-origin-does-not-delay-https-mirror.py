@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G3: a stopped origin does not delay a package that apt's idle mirror has.
+"""P7: a stopped origin does not delay a package that apt's idle mirror has.
 
 Trigger: apt's source is a current https mirror outside the roster. The roster's https mirror is one publish behind,
 and the http origin stops after `apt update`. The peer is not on hold.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N6, B9: a peer that reaches only mirrors follows generations, also through a proxy.
+"""A peer that reaches only mirrors follows generations, also through a proxy.
 
 Trigger: the proxy allows only the mirror. Like Squid, it answers from its cache unless the request has
 "Cache-Control: max-age=0" or "no-cache", which apt sends for release files. It has cached the previous InRelease.

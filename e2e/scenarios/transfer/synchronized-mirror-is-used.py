@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B10, E8: a peer downloads a package from a mirror whose release file lists it.
+"""A peer downloads a package from a mirror whose release file lists it.
 
 Trigger: a publish adds a package to the suite "updates", and the mirror synchronizes. The next publish changes only
 the suite "stable", and the mirror lacks it. With --abandoned-suite, one publish changes both suites before the peer

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B14 and N14; the rule of group 8 (404 needs every source's answer; a failure to find out is a 503).
+"""404 needs every source's answer; a failure to find out gives 503.
 
 Trigger: a peer on hold requests a retired package that only another running peer has, while the trackers are paused
 for 15 s.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A3, G1: apt gets its mirror's answer without delay for a file that the swarm lacks.
+"""P6: apt gets its mirror's answer without delay for a file that the swarm lacks.
 
 Trigger: a firewall passes only the mirror, and drops packets to the trackers and the origin. The release file
 lists Translation-en.xz, but the archive has only Translation-en.gz.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B10, E9, G3: a peer uses a healthy https mirror if no other source may supply a package.
+"""P7: a peer uses a healthy https mirror if no other source may supply a package.
 
 Trigger: apt's source and the swarm's only mirror use https, and the origin http. The peer has `--sharing=lan`.
 The mirror leaves one request of the peer unanswered, and answers every other one at once.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""N11, G3: after the end of an outage, an upgrade continues at its earlier rate.
+"""P7: after the end of an outage, an upgrade continues at its earlier rate.
 
 Trigger: a client pipelines 100 packages of 8 kB. The only running server is a mirror with a response latency of 1.2 s.
 At the start, it does not answer for 13 s.

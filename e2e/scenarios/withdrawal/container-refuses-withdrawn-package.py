@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8, docs/guides/fleet.md: withdrawals reach a container through the host's running peer.
+"""Withdrawals reach a container through the host's running peer.
 
 Trigger: a container is set up as in that guide, without the peer's state directory. It has downloaded a package
 into apt's cache before the withdrawal. The peer runs and has the withdrawal.

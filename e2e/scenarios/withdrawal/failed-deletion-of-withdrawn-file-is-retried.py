@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R7, E5: every node deletes withdrawn content, and it leaves the export without a publish.
+"""Every node deletes withdrawn content, and it leaves the export without a publish.
 
 Trigger: the replica's blob directory is read-only for a moment while the withdrawal arrives.
 Expected: both copies are deleted within 20 s after that, which is 20 poll intervals. With --control it stays writable.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S13, R8: a hold and a withdrawal apply to every mirror of the archive.
+"""A hold and a withdrawal apply to every mirror of the archive.
 
 Trigger: the machine's mirror list has an http mirror, and then a local copy as a `file:` entry. The peer is on hold
 and stopped, and apt has no lists.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R7, S1: `get` does not report a withdrawn file as complete.
+"""`get` does not report a withdrawn file as complete.
 
 Trigger: the peer has stored a package and stops. The publisher withdraws it. The peer starts, its servers answer
 1 s late, and `get` runs at once. With --blocked-disk the peer keeps running instead, and its file system is frozen.

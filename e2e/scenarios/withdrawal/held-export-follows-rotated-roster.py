@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R1, R9, E2, E7: a held replica whose export shows the roster of a later key stays complete, and reports an undo.
+"""A held replica whose export shows the roster of a later key stays complete, and reports an undo.
 
 Trigger: the operator publishes, rotates the signing key, withdraws a package, and undoes that. Meanwhile the held
 replica restarts, and verify repairs each of its exported states.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S13: a hold applies to apt's lists, whatever would replace them.
+"""A hold applies to apt's lists, whatever would replace them.
 
 Trigger: the peer is on hold, the archive publishes a later version, and apt reaches it with a method that is not pkgswarm's.
 With --file or --copy, the source changes to a local copy with that scheme instead.

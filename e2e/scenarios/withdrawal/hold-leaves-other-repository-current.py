@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A1, G1: pkgswarm leaves other repositories unaffected, also on hold.
+"""P6: pkgswarm leaves other repositories unaffected, also on hold.
 
 Trigger: the peer is on hold. Another repository is in a subdirectory of the archive's mirror, and apt reaches it
 through a mirror list of its own. That repository publishes a new version.

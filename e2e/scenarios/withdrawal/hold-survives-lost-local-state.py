@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S13: a hold lasts until `unhold`.
+"""A hold lasts until `unhold`.
 
 Trigger: a peer on hold loses peer.json and its backup. With --damaged both are overwritten, and with --without-catalog
 the catalog is lost too, so that the held generation is unknown.

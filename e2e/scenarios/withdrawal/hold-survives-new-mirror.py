@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S13: a hold lasts until `unhold`. docs/reference/apt.md says that the sources can be edited at any time.
+"""A hold lasts until `unhold`. docs/reference/apt.md says that the sources can be edited at any time.
 
 Trigger: after `apt enable`, the publisher adds a mirror to the roster, and the owner of a held machine changes the source to it.
 With --remote-list the machine does not change: its source is a mirror+http list, to which the publisher adds that mirror.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S13: a hold lasts until `unhold`, also while the peer is stopped.
+"""A hold lasts until `unhold`, also while the peer is stopped.
 
 Trigger: the held peer stops, and apt runs in a container without the peer's state directory.
 With --damaged, apt can read that directory, but apt-overrides.json is truncated.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S13, M4: a hold applies while the peer is stopped, and doctor names a defect of apt's set-up.
+"""A hold applies while the peer is stopped, and doctor names a defect of apt's set-up.
 
 Trigger: a peer that runs without the package creates its state directory under umask 027. It is held and stopped,
 and the archive is published again.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S14: a held peer rebuilds a lost catalog from its own store.
+"""A held peer rebuilds a lost catalog from its own store.
 
 Trigger: the store has no room when `hold` runs, and the peer has followed by index deltas. Its catalog is then lost
 while no server runs. The control has room.

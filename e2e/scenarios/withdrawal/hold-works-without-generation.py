@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S13, B9: `hold` never pins a peer to a generation that does not exist.
+"""`hold` never pins a peer to a generation that does not exist.
 
 Trigger: `hold` runs before the first publish. Expected: it fails, and the peer follows the first generation.
 The control omits `hold`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: apt refuses a package that was withdrawn while the peer was stopped, if a mirror reports the withdrawal.
+"""apt refuses a package that was withdrawn while the peer was stopped, if a mirror reports the withdrawal.
 
 Trigger: the roster has twelve mirrors. apt's proxy permits only the one in the sources, which has the withdrawal.
 Expected: ten of ten installations fail. In the control, the proxy permits every server, and the withdrawal precedes the stop.

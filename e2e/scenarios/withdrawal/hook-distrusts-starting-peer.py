@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: apt does not install a package that was withdrawn while the peer was stopped, if every server answers.
+"""apt does not install a package that was withdrawn while the peer was stopped, if every server answers.
 
 Trigger: the package is in apt's cache, and the peer stops behind its activation socket. The publisher withdraws the package.
 Any connection then starts the peer, as with the packaged units.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: under a low `ulimit`, a hung server does not hide a withdrawal that another server on its host has.
+"""Under a low `ulimit`, a hung server does not hide a withdrawal that another server on its host has.
 
 Trigger: the origin and apt's mirror use two ports of one host. A package is withdrawn while the peer is dead, the mirror
 synchronizes, and the origin is frozen. With --process-limit, an unprivileged user runs apt with at most 16 processes.

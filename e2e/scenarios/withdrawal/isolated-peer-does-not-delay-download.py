@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A4: an isolated peer delays apt by one source timeout.
+"""An isolated peer delays apt by one source timeout.
 
 Trigger: the peer lacks a package and reaches no server of the roster. The origin is silent, and apt's own mirror works.
 Expected: `apt-get download` takes less than 1.75 source timeouts. In the control, the origin refuses connections.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: apt fails a withdrawn file, also if it only downloads.
+"""apt fails a withdrawn file, also if it only downloads.
 
 Trigger: the peer has missed a withdrawal, and reaches no server of the roster. apt's own mirror has the withdrawal.
 Expected: `apt-get download` and `--download-only` refuse the package. In the control, the peer is stopped instead.

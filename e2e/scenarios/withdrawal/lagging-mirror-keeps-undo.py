@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R9, G1: after `withdraw --undo` has reached the peer, apt installs the package.
+"""P6: after `withdraw --undo` has reached the peer, apt installs the package.
 
 Trigger: a container lacks the peer's state directory. Its mirror last synchronized between a withdrawal and its undo.
 The peer has learned the undo, and then stops. The container does not reach the origin.

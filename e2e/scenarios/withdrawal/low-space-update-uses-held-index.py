@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S13: on hold, `apt update` shows the held generation, also with little free space.
+"""On hold, `apt update` shows the held generation, also with little free space.
 
 Trigger: the file system of apt's lists has room for three times an index, so the method prefers the mirror's compressed one.
 The mirror has a later version at the same path, and the origin is stopped.

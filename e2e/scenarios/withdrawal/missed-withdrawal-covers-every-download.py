@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: while the peer is stopped, apt refuses a file whose withdrawal the machine has missed.
+"""While the peer is stopped, apt refuses a file whose withdrawal the machine has missed.
 
 Trigger: the peer stops, and a package is then withdrawn. apt's only source has become a local copy of the archive.
 With --partial, apt downloads from its mirror into a working directory named "partial", with and without a low ulimit.

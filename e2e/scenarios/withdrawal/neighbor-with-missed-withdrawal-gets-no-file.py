@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R7, R11: two peers that have both missed a withdrawal refuse the file as soon as one of them learns it.
+"""Two peers that have both missed a withdrawal refuse the file as soon as one of them learns it.
 
 Trigger: a file is withdrawn while its holder is stopped and the holder's neighbor reaches no server. The holder restarts
 while no server answers, and the neighbor requests the file. Neither can know the withdrawal, and sharing must work

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""S13: on hold, `apt update` shows the held generation.
+"""On hold, `apt update` shows the held generation.
 
 Trigger: the published archive has a second repository in its subdirectory `security`, and apt reaches that through a mirror list.
 The peer is on hold, and the archive publishes a new version in that repository.

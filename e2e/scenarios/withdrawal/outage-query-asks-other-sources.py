@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: apt fails a withdrawn file.
+"""apt fails a withdrawn file.
 
 Trigger: the publisher withdraws a package in apt's cache while the running peer reaches no server. apt installs it
 after the origin and the mirror have become reachable again, and before the peer's next poll.

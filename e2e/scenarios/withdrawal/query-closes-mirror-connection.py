@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""G1, A3: with a stopped peer, a download succeeds if it does with stock apt.
+"""P6: with a stopped peer, a download succeeds if it does with stock apt.
 
 Trigger: the peer and the origin are stopped. apt's mirror needs the password in auth.conf, mode 600, and allows one
 connection for each client. It answers 503 on a further one, unless the first closes within 10 s.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: apt fails a file that was withdrawn while the peer was stopped, if its mirror reports the withdrawal at once.
+"""apt fails a file that was withdrawn while the peer was stopped, if its mirror reports the withdrawal at once.
 
 Trigger: the mirror needs the password in auth.conf, mode 600, the origin is down, and the command is `apt-get download`.
 With --no-proc, every server answers without a password, and `apt-get install` runs in a chroot without /proc.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: apt fails a file that was withdrawn while the peer was stopped.
+"""apt fails a file that was withdrawn while the peer was stopped.
 
 Trigger: apt's mirror has not synchronized since the withdrawal, and the origin is down.
 With every server current: --container has no state directory, --ulimit has too little address space for pkgswarm,

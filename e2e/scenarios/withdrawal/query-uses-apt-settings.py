@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8, A1: the hook's query for withdrawals uses apt's certificates and credentials, and only precedes an installation.
+"""The hook's query for withdrawals uses apt's certificates and credentials, and only precedes an installation.
 
 Trigger: the peer stops, a package is withdrawn, and the origin stops. apt's https mirror needs `CaInfo` and auth.conf.
 Expected: apt refuses that package, installs another one, and removes that without a request.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: apt fails a file that was withdrawn while the peer was stopped, also behind a proxy with a password.
+"""apt fails a file that was withdrawn while the peer was stopped, also behind a proxy with a password.
 
 Trigger: the origin is down, and the tunnel to apt's https mirror needs the proxy's password in auth.conf, mode 600.
 With --socks, the proxy uses SOCKS 5.

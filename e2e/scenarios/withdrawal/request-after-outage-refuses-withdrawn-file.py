@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R7: every node refuses a withdrawn file.
+"""Every node refuses a withdrawn file.
 
 Trigger: the publisher withdraws a stored package while a peer without a tracker reaches no server. A plain HTTP client
 requests another package, so that the peer's query fails. One second after the outage, it requests the withdrawn one.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R7, R11: a resumed peer uploads nothing until it has learned the withdrawals that it missed.
+"""A resumed peer uploads nothing until it has learned the withdrawals that it missed.
 
 Trigger: a file is withdrawn while its holders are suspended for 11 s. A neighbor that reaches no server requests it
 on the open sessions just before the holders resume. They reach every server, and a link has appeared, without a route.

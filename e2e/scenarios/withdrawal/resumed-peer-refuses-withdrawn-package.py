@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R7, R8: every node refuses a withdrawn file, and apt fails it.
+"""Every node refuses a withdrawn file, and apt fails it.
 
 Trigger: a machine is suspended for 11 s, during which the publisher withdraws a package. The peer reaches the
 origin and the mirror but no tracker, as behind a proxy. apt installs the package after the peer has logged the resume.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R7, R11: a returning peer uploads nothing until it has learned the withdrawals that it missed.
+"""A returning peer uploads nothing until it has learned the withdrawals that it missed.
 
 Trigger: a file is withdrawn while its holder and a neighbor are suspended for 11 s. Both resume while the origin and the
 trackers are stopped, so their queries fail. The neighbor then requests the file.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A4: an isolated peer delays apt by 0.8 s, and by less than 1 s for one command.
+"""An isolated peer delays apt by 0.8 s, and by less than 1 s for one command.
 
 Trigger: the machine joins a network that drops the packets to every server. apt then downloads a package that the peer has stored.
 Expected: that takes less than 1 s longer than before. The control's network drops nothing.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: apt refuses a withdrawn file where pkgswarm cannot start, and delivers every other one.
+"""apt refuses a withdrawn file where pkgswarm cannot start, and delivers every other one.
 
 Trigger: `ulimit -v` is too low for pkgswarm. A package is withdrawn while the peer is stopped, and only the origin has the withdrawal.
 With --mirror, only apt's mirror has it. With --saved, only the peer's state directory has it.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: apt refuses a withdrawn package if a source that has the withdrawal answers.
+"""apt refuses a withdrawn package if a source that has the withdrawal answers.
 
 Trigger: the peer has stored a package. Its tracker is paused, and the package is withdrawn at the other two.
 With --no-tracker, the peer reaches no tracker, and its next poll of the origin is not due.

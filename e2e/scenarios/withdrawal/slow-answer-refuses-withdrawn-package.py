@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R7, R8: apt refuses a withdrawn file as soon as a source reports it, and does not wait for a silent one.
+"""apt refuses a withdrawn file as soon as a source reports it, and does not wait for a silent one.
 
 Trigger: a peer without a tracker has stored a package, which is then withdrawn. The origin stops, and the machine joins
 a network on which the mirror is silent. Until it answers, this machine cannot tell that anything is withdrawn.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R7: every node refuses a withdrawn file.
+"""Every node refuses a withdrawn file.
 
 Trigger: the publisher withdraws a stored package while a peer without a tracker reaches no server. A plain HTTP client
 requests the package after the origin and the mirror have become reachable again, and before the peer's next poll.

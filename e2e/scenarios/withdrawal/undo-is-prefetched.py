@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A9, R9: `--prefetch installed` stores the packages of the next upgrade, also one whose withdrawal was undone.
+"""`--prefetch installed` stores the packages of the next upgrade, also one whose withdrawal was undone.
 
 Trigger: a prefetched package is withdrawn. The withdrawal is undone 3 s later, or with --at-once without a delay.
 Expected: the peer stores the package again without a publish. The control publishes after the undo.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R7, R8: every node refuses a withdrawn file, and apt fails it.
+"""Every node refuses a withdrawn file, and apt fails it.
 
 Trigger: the publisher withdraws a stored package while the peer reaches no server. apt installs the package
 after the origin and the mirror have become reachable again, and before the peer's next poll.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R7: every node, on hold or not, refuses withdrawn content indefinitely.
+"""Every node, on hold or not, refuses withdrawn content indefinitely.
 
 Trigger: the withdrawn package leaves the archive, and `withdraw --expire` succeeds while a mirror still has it.
 Expected: a held peer does not serve it. The control omits the expiry.

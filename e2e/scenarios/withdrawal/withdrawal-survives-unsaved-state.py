@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R7: a node refuses withdrawn content indefinitely.
+"""A node refuses withdrawn content indefinitely.
 
 Trigger: the peer's disk is full for a moment while a withdrawal arrives. The peer refuses the file. With free space
 again it is restarted with SIGTERM, and then reaches only a static mirror that has not been synchronized since.

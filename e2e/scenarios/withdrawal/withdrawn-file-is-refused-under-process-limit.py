@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: apt fails a withdrawn file from any repository.
+"""apt fails a withdrawn file from any repository.
 
 Trigger: apt runs with a limit of 500 processes, which suffices for the method of 0.2.0. The mirror still has the file.
 Expected: `apt-get download` refuses the withdrawn package. The control sets a limit of 512.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: while the peer is stopped, apt asks the servers for withdrawals before an installation.
+"""While the peer is stopped, apt asks the servers for withdrawals before an installation.
 
 Trigger: the peer stops, and a package is then withdrawn. The origin and the mirror answer. /tmp is (1) a full tmpfs
 or (2) read-only, with TMPDIR=/var/tmp. Stock apt installs packages in both states.
