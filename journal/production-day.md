@@ -127,3 +127,17 @@ including the strict floor for cached packages, so the cause is not known. Their
   still missed, and the mirror's link stayed busy. Why the pause for outpaced mirrors does not apply there was not determined.
 - **Production size** was not simulated. A day on the production archive costs 4 to 7 CPU seconds for each GB, so 200,000 peers would take about 20 CPU hours and 200 GB. Popularity follows the rank, so 5,000 peers on 5,000 packages
   have as many installations of their rarest package as 200,000 on 60,000, and a larger share of compulsory bytes. [Performance](../docs/reference/performance.md#simulated) has both series.
+
+## Offload does not yet rise with the swarm on the production archive
+
+I expected the compulsory bytes to stop growing near the 7 GB that four publishes change, so that 16,000 peers would reach 99%. That was wrong.
+`simulate --scenario production-day-prefetch --packages 60000 --archive-size 90GB --mirrors 12 --publish-interval 120s`, without deltas:
+
+| Peers, seed, commit | Demand, GB | Compulsory, GB | Server GB (limit) | Offload | p50; p99, s |
+|---|---|---|---|---|---|
+| 4,000, 9420, 3c5c0799 | 274 | 5.7 | 8.3 (10.5) | 97.0% | 0.02; 64 |
+| 16,000, 8501, ee9055c1 | 875 | 9.8 | **23.4** (22.5) | 97.3% | 0.02; 40 |
+
+The larger run took 93 CPU minutes and 8 GB. Its server bytes were 10.9 GB of first copies, 4.6 for rare files, 2.3 for late waits, 2.0 of fallbacks and 1.3 of supplements.
+The compulsory bytes alone are 1.1% of the demand, so no scheduler reaches 99% at this size. Their share halved with four times the peers, but that of the other
+bytes rose from 0.9 to 1.6%. Unless it falls again, 200,000 peers stay near 98%. The seeds differ, and the growth was not traced.
