@@ -174,7 +174,7 @@ The subjects and names are model-labelled. Older journal entries use the old nam
 | fsync-rollback-of-unpacked-upgrade | packaging/unpacked-upgrade-rolls-back.py |
 | fsync-undo-is-not-prefetched | withdrawal/undo-is-prefetched.py |
 | headless-downgraded-replica-stops-export | export/export-continues-after-downgrade.py |
-| headless-lost-catalog-discards-served-generation | store/lost-catalog-keeps-served-generation.py |
+| headless-lost-catalog-discards-served-generation | store/lost-local-state-protects-served-file.py --lose-catalog |
 | headless-relinked-export-hides-undo | export/relinked-export-shows-undo.py |
 | headless-restored-replica-stays-behind-export | export/restored-peer-catches-up-with-export.py |
 | headless-stale-mirror-reverts-released-export | export/stale-mirror-does-not-revert-old-export.py |
@@ -420,7 +420,7 @@ The subjects and names are model-labelled. Older journal entries use the old nam
 | review-withdrawal-during-apt-download | withdrawal/withdrawal-applies-during-download.py |
 | rollback-failed-export-stays-incomplete | publish/failed-archive-metadata-write-is-completed.py |
 | rotation-after-joint-restore-loses-withdrawal | recovery/rotation-after-joint-restore-keeps-withdrawal.py |
-| rotation-bulk-withdrawal-loses-missed-one | recovery/bulk-withdrawal-keeps-missed-one.py |
+| rotation-bulk-withdrawal-loses-missed-one | recovery/merge-keeps-withdrawal.py --without-undo |
 | rotation-by-previous-release-reverts-roster | recovery/rotation-by-old-release-keeps-roster.py |
 | rotation-obsolete-missed-changes-restores-dead-voters | recovery/obsolete-missed-changes-omit-dead-voters.py |
 | rotation-revoked-key-cannot-withdraw | recovery/revoked-key-cannot-withdraw.py |

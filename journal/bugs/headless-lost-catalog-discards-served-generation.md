@@ -6,4 +6,4 @@
 - **Fix:** The generation of the saved signed state is a second bound.
 - **Cost:** One more verification of the signed state at a start without a catalog.
 - **Open:** The loss of the signed state as well leaves no bound, and the copy is ignored. An unchecked number could prevent every switch.
-- **Test:** `e2e/scenarios/store/lost-catalog-keeps-served-generation.py`.
+- **Test:** `e2e/scenarios/store/lost-local-state-protects-served-file.py --lose-catalog`.

@@ -9,13 +9,15 @@ The control publishes a new archive in a swarm that was never upgraded.
 """
 # variants: --upgraded
 from lib import IS_CONTROL
+
 import os
 import sys
-from lib.check import run_check, try_wait_until
+
+from lib.check import run_check
 from lib.cluster import create_cluster
+from lib.losthead import BASE_PACKAGES, NEW_PACKAGES, LostHead
 
 IS_UPGRADED = "--upgraded" in sys.argv and not IS_CONTROL
-BASE, RELEASE_PATH = [("base", "1", 5000)], "dists/stable/Release"
 
 
 def check_promise():
@@ -23,29 +25,19 @@ def check_promise():
         current_binary_path = cluster.binary_path
         cluster.binary_path = os.environ["PKGSWARM_0_2_BINARY"] if IS_UPGRADED else current_binary_path
         cluster.start_servers(has_mirror=False)
-        cluster.publish_suite(BASE)
+        cluster.publish_suite(BASE_PACKAGES)
         backup_archive = cluster.directory / "backup-archive"
         cluster.archive_directory.rename(backup_archive)
         cluster.binary_path = current_binary_path
         for daemon in cluster.nodes:
             daemon.binary_path = current_binary_path
         backups = cluster.back_up_servers()
-        replica = cluster.start_exporter()
-        for version in range(4):
-            lost_generation = cluster.publish_suite(BASE + [("hello", str(version), 5000)])
-        replica.wait_for_status("exported_generation", lost_generation)
-        replica.stop_process()
+        lost_head = LostHead(cluster)
 
         cluster.restore_servers(backups)
         cluster.archive_directory = backup_archive
-        generation = cluster.publish_suite(BASE + [("hello", "9", 5000)] if IS_CONTROL or IS_UPGRADED else None)
-        replica.start_process()
-        try_wait_until(lambda: cluster.trackers[0].get_status()["generation"] != generation or
-                   replica.get_status()["generation"] == generation, 20)
-        status, body = cluster.start_peer().fetch_response(RELEASE_PATH)
-        is_served = body == (cluster.archive_directory / RELEASE_PATH).read_bytes()
-        return is_served, (f"generation {generation} was acknowledged after {lost_generation}; a new peer answers {status} with "
-                           f"{'it' if is_served else 'another archive'}; alerts: {sorted(cluster.list_alerts())}")
+        generation = cluster.publish_suite(NEW_PACKAGES if IS_CONTROL or IS_UPGRADED else None)
+        return lost_head.check_return(generation)
 
 
 run_check(check_promise)

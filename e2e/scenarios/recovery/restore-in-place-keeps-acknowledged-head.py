@@ -10,15 +10,18 @@ Expected: a new peer serves the archive of the last acknowledged publish. The co
 """
 # variants: --keys --rsync
 from lib import IS_CONTROL
+
 import os
 import sys
 import time
-from lib.check import run_check, try_wait_until
+
+from lib.check import run_check
 from lib.cluster import BACKUP_FILE_NAMES, create_cluster
+from lib.losthead import BASE_PACKAGES, NEW_PACKAGES, LostHead
 from lib.node import Node
 from lib.process import run_command
 
-BASE, RELEASE_PATH, USES_RSYNC = [("base", "1", 5000)], "dists/stable/Release", "--rsync" in sys.argv
+USES_RSYNC = "--rsync" in sys.argv
 RESTORE_COMMAND = ("rsync", "-r", "--inplace", "--delete") if USES_RSYNC else ("cp", "-a")
 
 
@@ -28,7 +31,7 @@ def check_promise():
         cluster.start_servers(has_mirror=False)
         tar_path = cluster.directory / "origin-backup.tar"
         run_command("tar", "-cf", tar_path, "-C", cluster.origin.state_directory, *BACKUP_FILE_NAMES)
-        cluster.publish_suite(BASE)
+        cluster.publish_suite(BASE_PACKAGES)
         cluster.binary_path = current_binary_path
         for daemon in cluster.nodes:
             daemon.binary_path = current_binary_path
@@ -37,11 +40,7 @@ def check_promise():
             first_origin.stop_process()
             first_origin.create_backup("second", BACKUP_FILE_NAMES)
             cluster.origin = Node(cluster, "second", "origin", first_origin.address).start_process()
-        replica = cluster.start_exporter()
-        for version in range(4):
-            lost_generation = cluster.publish_suite(BASE + [("hello", str(version), 5000)])
-        replica.wait_for_status("exported_generation", lost_generation)
-        replica.stop_process()
+        lost_head = LostHead(cluster)
         cluster.origin.kill_process()
         cluster.origin = first_origin
         # The origin compares the time of the restore with that of its head, in whole seconds.
@@ -58,14 +57,8 @@ def check_promise():
                 else:
                     run_command(*RESTORE_COMMAND, f"{backup_directory}/.", server.state_directory)
             cluster.start_servers()
-        generation = cluster.publish_suite(BASE + [("hello", "9", 5000)])
-        replica.start_process()
-        try_wait_until(lambda: cluster.trackers[0].get_status()["generation"] != generation or
-                   replica.get_status()["generation"] == generation, 20)
-        status, body = cluster.start_peer().fetch_response(RELEASE_PATH)
-        is_served = body == (cluster.archive_directory / RELEASE_PATH).read_bytes()
-        return is_served, (f"generation {generation} was acknowledged after {lost_generation}; a new peer answers {status} with "
-                           f"{'it' if is_served else 'another archive'}; alerts: {sorted(cluster.list_alerts())}")
+        generation = cluster.publish_suite(NEW_PACKAGES)
+        return lost_head.check_return(generation)
 
 
 run_check(check_promise)

@@ -7,20 +7,21 @@ peer returns with later generations.
 Expected: a new peer serves the archive of the last acknowledged publish. The control omits the downgrade.
 """
 from lib import IS_CONTROL
+
 import os
 import time
-from lib.check import run_check, try_wait_until
-from lib.cluster import create_cluster
-from lib.process import run_command
 
-BASE, RELEASE_PATH = [("base", "1", 5000)], "dists/stable/Release"
+from lib.check import run_check
+from lib.cluster import create_cluster
+from lib.losthead import BASE_PACKAGES, NEW_PACKAGES, LostHead
+from lib.process import run_command
 
 
 def check_promise():
     with create_cluster() as cluster:
         current_binary_path, cluster.binary_path = cluster.binary_path, os.environ["PKGSWARM_0_2_BINARY"]
         cluster.start_servers(has_mirror=False)
-        cluster.publish_suite(BASE)
+        cluster.publish_suite(BASE_PACKAGES)
         cluster.binary_path = current_binary_path
         for daemon in cluster.nodes:
             daemon.binary_path = current_binary_path
@@ -30,11 +31,7 @@ def check_promise():
         if not IS_CONTROL:
             cluster.origin.binary_path = os.environ["PKGSWARM_RELEASED_BINARY"]
         cluster.origin.start_process()
-        replica = cluster.start_exporter()
-        for version in range(4):
-            lost_generation = cluster.publish_suite(BASE + [("hello", str(version), 5000)])
-        replica.wait_for_status("exported_generation", lost_generation)
-        replica.stop_process()
+        lost_head = LostHead(cluster)
         # The origin compares the time of the restore with that of its head, in whole seconds.
         time.sleep(2)
 
@@ -44,14 +41,8 @@ def check_promise():
             run_command("cp", "-a", f"{backup_directory}/.", server.state_directory)
         cluster.origin.binary_path = current_binary_path
         cluster.start_servers()
-        generation = cluster.publish_suite(BASE + [("hello", "9", 5000)])
-        replica.start_process()
-        try_wait_until(lambda: cluster.trackers[0].get_status()["generation"] != generation or
-                   replica.get_status()["generation"] == generation, 20)
-        status, body = cluster.start_peer().fetch_response(RELEASE_PATH)
-        is_served = body == (cluster.archive_directory / RELEASE_PATH).read_bytes()
-        return is_served, (f"generation {generation} was acknowledged after {lost_generation}; a new peer answers {status} with "
-                           f"{'it' if is_served else 'another archive'}; alerts: {sorted(cluster.list_alerts())}")
+        generation = cluster.publish_suite(NEW_PACKAGES)
+        return lost_head.check_return(generation)
 
 
 run_check(check_promise)

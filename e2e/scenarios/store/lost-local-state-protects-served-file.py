@@ -3,9 +3,10 @@
 
 Trigger: the peer loses peer.json and its backup after a later generation has retired such a file.
 Expected: `clean` keeps the file. With --keep-backup only peer.json is lost.
-With --lose-overrides, apt-overrides.json is lost too, and with --lose-all also the catalog and the signed state. The control loses no file.
+With --lose-overrides, apt-overrides.json is lost too; with --lose-catalog, catalog.db; with --lose-all, both and
+the signed state. The control loses no file.
 """
-# variants: --keep-backup --lose-overrides --lose-all
+# variants: --keep-backup --lose-overrides --lose-catalog --lose-all
 
 from lib import IS_CONTROL
 
@@ -18,6 +19,8 @@ from lib.cluster import start_cluster
 LOST_NAMES = [] if IS_CONTROL else ["peer.json"] if "--keep-backup" in sys.argv else ["peer.json", "peer.json.backup"]
 if "--lose-overrides" in sys.argv and not IS_CONTROL:
     LOST_NAMES.append("apt-overrides.json")
+if "--lose-catalog" in sys.argv and not IS_CONTROL:
+    LOST_NAMES.append("catalog.db")
 if "--lose-all" in sys.argv and not IS_CONTROL:
     LOST_NAMES += ["apt-overrides.json", "catalog.db", "state", "state-copy"]
 

@@ -9,19 +9,14 @@ With --control the mirrors also have the piece hash lists.
 
 from lib import IS_CONTROL
 
-from lib.archive import generate_content
 from lib.check import run_check
-from lib.cluster import start_cluster
-from lib.httpclient import PipelinedClient
-from lib.mirror import Mirror
-from lib.process import start_thread
+from lib.twomirrors import PATH, fetch_from_two_mirrors
 
-PATH = "pool/main/example_1_amd64.deb"
 TIMEOUT_S = 45
 
 
 def check_promise():
-    mirrors, asked_mirrors = [Mirror(), Mirror()], []
+    asked_mirrors = []
 
     def intercept_request(handler):
         if handler.archive_path == PATH:
@@ -32,20 +27,9 @@ def check_promise():
             return True
         return False
 
-    with start_cluster([mirror.url for mirror in mirrors]) as cluster:
-        for mirror in mirrors:
-            mirror.directory, mirror.intercept = cluster.archive_directory, intercept_request
-        content = cluster.write_file(PATH, generate_content(PATH, 6_000_000))
-        generation = cluster.publish_archive()
-        peer = cluster.spawn_peer()
-        peer.wait_for_generation(generation)
-        cluster.origin.kill_process()
-
-        client, responses = PipelinedClient(peer.http_address, [PATH]), []
-        start_thread(lambda: responses.append(client.read_response())).join(TIMEOUT_S)
-        has_arrived = responses == [(200, content)]
-        fast_request_count = len(asked_mirrors) - asked_mirrors.count(asked_mirrors[0])
-        return has_arrived, f"arrived within {TIMEOUT_S} s: {has_arrived}; requests to the fast mirror: {fast_request_count}"
+    has_arrived = fetch_from_two_mirrors(intercept_request, TIMEOUT_S)
+    fast_request_count = len(asked_mirrors) - asked_mirrors.count(asked_mirrors[0])
+    return has_arrived, f"arrived within {TIMEOUT_S} s: {has_arrived}; requests to the fast mirror: {fast_request_count}"
 
 
 run_check(check_promise)

@@ -14,19 +14,14 @@ from lib import IS_CONTROL
 import sys
 import time
 
-from lib.archive import generate_content
 from lib.check import run_check
-from lib.cluster import start_cluster
-from lib.httpclient import PipelinedClient
-from lib.mirror import Mirror
-from lib.process import start_thread
+from lib.twomirrors import PATH, fetch_from_two_mirrors
 
-PATH = "pool/main/example_1_amd64.deb"
 TIMEOUT_S, LATENCY_S, OUTAGE_S = 45, 3, 7
 
 
 def check_promise():
-    mirrors, requests = [Mirror(), Mirror()], []
+    requests = []
 
     def intercept_request(handler):
         if handler.archive_path != PATH:
@@ -44,22 +39,11 @@ def check_promise():
             return True
         return False
 
-    with start_cluster([mirror.url for mirror in mirrors]) as cluster:
-        for mirror in mirrors:
-            mirror.directory, mirror.intercept = cluster.archive_directory, intercept_request
-        content = cluster.write_file(PATH, generate_content(PATH, 6_000_000))
-        generation = cluster.publish_archive()
-        peer = cluster.spawn_peer()
-        peer.wait_for_generation(generation)
-        cluster.origin.kill_process()
-
-        client, responses = PipelinedClient(peer.http_address, [PATH]), []
-        start_thread(lambda: responses.append(client.read_response())).join(TIMEOUT_S)
-        has_arrived = responses == [(200, content)]
-        slow_mirror, _, start_time = requests[0]
-        fast_requests = [f"{method} at {request_time - start_time:.0f} s"
-                         for mirror, method, request_time in requests if mirror is not slow_mirror]
-        return has_arrived, f"arrived within {TIMEOUT_S} s: {has_arrived}; requests to the fast mirror: {fast_requests}"
+    has_arrived = fetch_from_two_mirrors(intercept_request, TIMEOUT_S)
+    slow_mirror, _, start_time = requests[0]
+    fast_requests = [f"{method} at {request_time - start_time:.0f} s"
+                     for mirror, method, request_time in requests if mirror is not slow_mirror]
+    return has_arrived, f"arrived within {TIMEOUT_S} s: {has_arrived}; requests to the fast mirror: {fast_requests}"
 
 
 run_check(check_promise)

@@ -8,9 +8,6 @@ import (
 
 // This file holds the workloads outside storms, in which the mirrors have spare capacity.
 
-// SlowHolderCaseCount is the number of consecutive seeds that cover every case of [GenerateSlowHolders].
-const SlowHolderCaseCount = 36
-
 // clientClass is the link of a machine that installs from slow holders.
 var clientClass = Class{Name: "client", Uplink: 20 * Mbit, Downlink: 100 * Mbit}
 
