@@ -32,14 +32,36 @@ and the multi-host driver. "Changed promise" means that the project's design end
 | `TestUpgradesContinueOnANearlyFullDisk` has `--retained-generations 1` | **Weaker**, because P3 now protects every served generation: with the default retention, a small store refuses packages where f16bded evicted. A new test checks the refusal and its end. |
 | `TestStateOfEveryReleaseOpensWhole` | Stricter: three releases instead of one. |
 
-## Removed tests that the groups above do not name
+## Every Go test of f16bded that is gone
 
-| Test of f16bded | Successor | Commit |
+There are 27. This list is model-labelled. "Ended" names the row of the changelog's [changed promises](../CHANGELOG.md#changed-promises).
+
+| Test of f16bded | Successor, or the promise that ended | Commit |
 |---|---|---|
-| `TestCleanKeepsTheCurrentGenerationAndTheOneLastServed` | `TestCleanKeepsTheCurrentGenerationAndEveryServedOne` | 7d4202e5 |
+| `TestCopyOfTheNewSwarmMarkerIsInvalid` | Ended: a swarm starts at generation 1. There is no marker. | b843ebc0 |
+| `TestLegacyPeersAreKnownAfterAConnection`, `TestUpgradedOriginAssumesLegacyPeersUnlessItIsRestored` | Ended: nodes of 0.1 and 0.2.0 work in the swarm. | b843ebc0 |
+| `TestArchiveGetsTheRemovalOfTheLastMirrorAndNeverShowsItsPath` | `TestArchiveGetsTheRemovalOfTheLastMirror`. The rest ended: the roster carries the archive's path. | 6b55f14a |
+| `TestRestoredOriginMergesTheStatesOfBothArchiveDirectories` | Ended: the same row. `TestOriginKeepsTheDirectoryThatAnEarlierReleaseStoredInTheRoster` covers the upgrade. | 6b55f14a |
+| `TestDownloadLimitStartsNoHedgedTransfer` | `TestDownloadLimitChangesNoMirror`. This row and the next seven follow the end of the request to a second mirror. | cba0a707 |
+| `TestDryRunKeepsTheSlowTransferUnlessARestartIsFaster` | `TestSecondMirrorDelaysASlowFileInAFullStoreOnlyIfItIsCorrupt` | cba0a707 |
 | `TestEquallySlowMirrorsWithoutPieceHashesCostTwoTimeouts` | `TestEquallySlowMirrorsWithoutPieceHashesSendEachByteOnce` | cba0a707 |
-| `TestDownloadLimitStartsNoHedgedTransfer`, `TestDryRunKeepsTheSlowTransferUnlessARestartIsFaster` | None: hedging is gone. `TestLateSlowdownResumesAtAnotherMirror` tests resumption. | cba0a707 |
+| `TestHedgedTransferOnASharedLinkEndsAfterOneTimeout` | `TestChangeOfMirrorOnASharedLinkWastesAtMostOneTimeout` | cba0a707 |
+| `TestHedgedTransferReservesItsCopy` | `TestResumedFileNeedsTheSpaceOfOneCopyAndReportsGrowingProgress` | cba0a707 |
+| `TestHedgedTransferSurvivesTheFailureOfThePrimaryOne` | Ended: there is no concurrent transfer. `TestOneCorrectMirrorCompletesAFileAmongFaultyOnes` covers a mirror that fails. | cba0a707 |
+| `TestLateSlowdownKeepsUnverifiedBytesUntilAnotherMirrorDelivers` | `TestLateSlowdownResumesAtAnotherMirror` | cba0a707 |
+| `TestMirrorWithARateSendsNoHedgedCopyForAGrant` | `TestMirrorWithARateSendsOneCopyForAGrant` | cba0a707 |
+| `TestRetiredCopyAppliesOnlyIfIntactAndOfAnEarlierGenerationOfTheEpoch` | Ended: a peer recovers its state from its export. `TestAddRetiredEntriesStagesSelectedEntriesOfIntactListsAndLearnsNoGeneration` covers the signed lists. | 7d4202e5 |
+| `TestRetiredCopyDoesNotCommitTheStagedGeneration` | `TestAddRetiredEntriesDoesNotCommitTheStagedGeneration` | 7d4202e5 |
+| `TestCleanKeepsTheCurrentGenerationAndTheOneLastServed` | `TestCleanKeepsTheCurrentGenerationAndEveryServedOne` | 7d4202e5 |
+| `TestOversizedOverridesAreTruncated` | `TestOversizedOverridesAreRejected` | 4e37e20c |
+| `TestSelectSuiteRootsExcludesARepositoryInASubdirectory` | Its function is gone, because [holds apply to lists](holds-on-lists.md). `TestOnlyALaterVersionOfAHeldSuiteViolatesTheHold` and `withdrawal/hold-leaves-other-repository-current.py` keep the promise. | 4e37e20c |
 | `TestOnlyAPlausibleDateReplacesALaterOneInTheFuture` | `TestOlderDateReplacesOneInTheFutureOnlyForTheNamedSuite` | 3fd20296 |
+| `TestOnlyAnArchiveAccessWithoutProgressIsAbandoned` | `TestSlowAccessDoesNotStallWhileItProgressesOrIsSuspended`, `TestRunWaitsThroughAStallUntilItMustYieldAndThenCancelsTheAccess` | f2680650 |
+| `TestEffectsOutlastAFullOutboxAndAPeerThatNeverReads` | `TestEffectsOutlastAPeerThatNeverReads` | f851f315 |
+| `TestIdleFailoverJitterGrowsWithTrackerPeerCount` | `TestFailoverWindowGrowsWithTrackerPeerCountUnlessAClientWaits` | f851f315 |
+| `TestOversizedHeaderAndExcessConnectionsAreRefused` | `TestOversizedHeaderIsRefused`, `TestExcessClientWaitsForAConnectionSlot` | 6c88b3ff |
+| `TestHolePunchConnectsTwoHostsThatDropInboundConnections` | `TestHolePunchConnectsTwoHostsThatBlockInboundConnections`. Its tolerated failure applies only to the added ICMP cases. | 01787855 |
+| `TestLateDeltaFollowsWithoutAPublish` | `TestLateDeltaFollowsWithoutAHead` | 65c8bbbe |
 | `TestPromiseHoldsUnlessItIsAKnownIssue` | The runner `e2e/scenarios/run` | 45d781f8 |
 | `TestStateOfThePreviousReleaseOpensWhole` | `TestStateOfEveryReleaseOpensWhole` | c7d5a373 |
 
@@ -161,3 +183,28 @@ Two further mutants passed the scheduler's tests: a standing grant withheld a vo
 **`TestStormKeepsItsServerBytesWhenAllTrackersRestart` is weak.** It fails without the restart, but passes without the deferral of leases,
 without the retry time, and without the early reconnection of a waiting client. Its 40 peers stay within 1.5 times the bytes in each case.
 [A later test](expected-failures.md#the-restart-of-all-trackers) detects the first and the third.
+
+## Tests and checkers that changed after 601539fb
+
+This check is model-labelled. Its author read every hunk that changes or deletes a line of an existing test, script, checker, fault schedule or benchmark.
+It wrote only the changes of the last row. No benchmark criterion changed.
+
+| Tests | Verdict |
+|---|---|
+| `TestSchedulerIsNoSlowerAndUsesServersNoMore` | Stricter: `storm` may take 10.4 instead of 23.0 server MB. The other rows and their expected failures are equal. |
+| The inflated upload rate, the hole punch, the storms beside idle mirrors | The same conditions, through `testcheck`. |
+| The store's `writePrefix` | The same assertions. The old wait was wrong: it rescheduled the sync whose end it awaited. |
+| `TestSourceCheckFailsOnlyWithoutData`, the tests of the known issues' page, `apt/hold-ignores-remote-list-of-other-archive`, `recovery/other-download-does-not-delay-lost-file` | Stricter: more cases, or no failure marker. |
+| `delta/one-slow-response-does-not-select-rebuild` | Its old case is unchanged. |
+| `withdrawal/process-limit-hides-no-withdrawal --seven-mirrors` | It was an expected failure, and now accepts a lack of processes as the refusal. The withdrawn file must still fail. **No test requires that other packages download under that limit, and [some do not](bugs/hung-archive-hides-withdrawal.md).** |
+| The fault schedules' upload probe | The same limits. The old probe was wrong: a relayed copy gave the file a second source. |
+| The fault schedules' `rotate-key` | With replicas it adds `--accept-roster` after that refusal, as the guide does. No schedule checks the refusal itself. |
+| `packaging/test/guest` | Every step remains, and `report` gained an assertion. The failures and `serve` now start from a fresh installation. **Looser:** the purge no longer followed the upgrade from 0.1 with modernized sources. |
+| The recorder's R8, for a file that was in apt's cache before | As strict. Without `--plain` that cache is empty. With it, apt starts no method for the file, and the new rule about dpkg applies. |
+| The recorder's G2, for a cut-off peer whose own export is a mirror of the roster | **Looser, by a [known issue](../docs/reference/known-issues.md#an-outdated-release-file)** that has its own expected failure: during a rollout change, a stale release file there is a note, as it is without that change. |
+| The recorder's G2, for a mirror that is rolled back or an unreachable upstream | Only `--upstream` has these faults, so no earlier run loses a check. |
+| The recorder's P4, after a restore of the origin | It exempts the replaced content of mutable paths. The old rule was wrong: no index lists that content, and no path serves it. |
+| The recorder's rule to follow within 20 s | It starts 20 s after the peer's first start. Without `--upstream`, nothing was acknowledged before. |
+| The recorder's D5 and D6 | Stricter: an unexplained failure of a rebuild is a violation, and D6 covers every full replica. |
+| `nginx` with several publishes, `package-storm --stock-apt`, `publish-time` | New runs. `publish-time` also waits for idle replicas, after it has taken its figures. |
+| Fifteen scripts that repeated five set-ups | They share them in `lib/`, with the same limits. Two further scripts became the variants `--without-undo` and `--lose-catalog`; the latter's control now loses no file. |
