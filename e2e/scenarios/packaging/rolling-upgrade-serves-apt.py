@@ -9,13 +9,14 @@ and the replicas store the files of both releases. The control keeps the previou
 # slow
 from lib import IS_CONTROL
 
+import contextlib
 import os
 import threading
-import time
 
 from lib.archive import compute_hash
 from lib.check import run_check, wait_until
 from lib.cluster import start_cluster
+from lib.delta import wait_for_builds
 from lib.mirror import Mirror
 from lib.network import allocate_address
 from lib.package import build_package
@@ -62,7 +63,9 @@ class Desktop:
     def __init__(self, site, publisher, release):
         self.site, self.publisher, self.lock, self.version = site, publisher, threading.Lock(), 0
         self.machine = site.create_machine(release)
-        self.peer = site.start_peer("--deltas", "always", "--dpkg-status", self.machine.root / "var/lib/dpkg/status")
+        status_path = self.machine.root / "var/lib/dpkg/status"
+        self.peer = site.cluster.start_peer("--deltas", "always", "--dpkg-status", status_path, binary_path=RELEASED_BINARY)
+        self.peer.wait_for_generation(site.cluster.first_generation)
         self.install_binary(RELEASED_BINARY)
 
     def install_binary(self, binary_path):
@@ -71,6 +74,9 @@ class Desktop:
             self.site.mount_file_system(self.machine.root / "usr/bin/pkgswarm", "--bind", binary_path)
             self.machine.enable_peer(self.peer)
             self.is_upgraded = binary_path != RELEASED_BINARY
+
+    def count_plain_packages(self):
+        return self.peer.get_status().get("plain_package_total", 0)
 
     def upgrade_packages(self):
         with self.lock:
@@ -85,77 +91,94 @@ class Desktop:
             self.version = installed_version
 
 
-def replace_binary(node, binary_path):
-    node.stop_process()
-    node.binary_path = binary_path
-    node.start_process()
-    if node.role == "tracker":
-        node.wait_for_status("voting", True)
+def replace_binaries(nodes, binary_path):
+    for node in nodes:
+        node.stop_process()
+        node.binary_path = binary_path
+        node.start_process()
+        if node.role == "tracker":
+            node.wait_for_status("voting", True)
 
 
-def check_promise():
-    mirror, failures, has_ended = Mirror(), [], threading.Event()
+def add_replicas(cluster):
+    for name in "replica0", "replica1":
+        key_path = cluster.directory / f"{name}.key"
+        replica = cluster.create_replica(name, allocate_address(), key_path)
+        arguments = "roster", "add-replica", replica.address, "--key", key_path
+        cluster.origin.try_command(*arguments)  # This creates the key, and fails for the first replica.
+        cluster.replicas.append(replica.start_process())
+        if len(cluster.replicas) == 1:
+            cluster.origin.run_command(*arguments)
+    wait_for_copies(cluster, 3)
+
+
+def is_upgrade_rebuilt(publisher, desktops):
+    """apt never waits for a delta, so this upgrades only after the builds, whose duration depends on the host's load."""
+    earlier_counts = [desktop.count_plain_packages() for desktop in desktops]
+    publisher.publish_version()
+    wait_for_builds(publisher.origin)
+    for desktop in desktops:
+        desktop.upgrade_packages()
+    return all(desktop.count_plain_packages() > count for desktop, count in zip(desktops, earlier_counts))
+
+
+@contextlib.contextmanager
+def run_load(publisher, desktops, failures):
+    """Publishes and upgrades continuously. The yielded function returns once each machine has a version that is published later."""
+    has_ended = threading.Event()
 
     def repeat_function(function):
         try:
-            while not has_ended.is_set():
+            while not has_ended.wait(0.2):
                 function()
         except Exception as error:
-            failures.append(f"after {step}: {error!r}")
+            failures.append(repr(error))
 
     def wait_for_upgrades():
-        """The publish after the next one has started after this call."""
         version = publisher.version + 2
-        wait_until(lambda: failures or min(desktop.version for desktop in desktops) >= version, f"upgrades after {step}", STEP_TIMEOUT_S)
+        wait_until(lambda: failures or min(desktop.version for desktop in desktops) >= version, f"version {version}", STEP_TIMEOUT_S)
 
-    def replace_binaries(binary_path, nodes):
-        nonlocal step
-        for node in nodes:
-            step = f"{node.name} got {binary_path}"
-            for desktop in desktops:
-                if desktop.peer is node:
-                    desktop.install_binary(binary_path)
-                    wait_for_upgrades()
-            replace_binary(node, binary_path)
-            wait_for_upgrades()
+    functions = [publisher.publish_version, *(desktop.upgrade_packages for desktop in desktops)]
+    threads = [start_thread(repeat_function, function) for function in functions]
+    yield wait_for_upgrades
+    wait_for_upgrades()
+    has_ended.set()
+    for thread in threads:
+        thread.join()
 
+
+def check_promise():
+    mirror, failures = Mirror(), []
     with start_cluster([mirror.url], ("--retained-generations", 1000), binary_path=RELEASED_BINARY) as cluster:
-        site, step = PlainSite(cluster, mirror), "the start"
-        cluster.binary_path = cluster.tested_binary_path
+        site, new_binary = PlainSite(cluster, mirror), cluster.tested_binary_path
+        cluster.binary_path = new_binary  # Only this release has list-plain-hashes.
         publisher = Publisher(site)
         publisher.publish_version()
-        cluster.binary_path = RELEASED_BINARY
-        exporter = cluster.start_exporter()
+        exporter = cluster.start_exporter(binary_path=RELEASED_BINARY)
         desktops = [Desktop(site, publisher, release) for release in ("bookworm", "trixie", "trixie")]
-        cluster.binary_path = cluster.tested_binary_path
-        publishing = start_thread(repeat_function, lambda: (time.sleep(0.5), publisher.publish_version()))
-        threads = [publishing, *(start_thread(repeat_function, desktop.upgrade_packages) for desktop in desktops)]
-        wait_for_upgrades()
-        nodes = [] if IS_CONTROL else [*cluster.trackers, cluster.origin, exporter, desktops[0].peer, desktops[1].peer]
-        replace_binaries(cluster.tested_binary_path, nodes)
-        if not IS_CONTROL:
-            step = "the addition of replicas"
-            for name in "replica0", "replica1":
-                key_path = cluster.directory / f"{name}.key"
-                replica = cluster.create_replica(name, allocate_address(), key_path)
-                arguments = "roster", "add-replica", replica.address, "--key", key_path
-                cluster.origin.try_command(*arguments)  # This creates the key, and fails for the first replica.
-                cluster.replicas.append(replica.start_process())
-                if len(cluster.replicas) == 1:
-                    cluster.origin.run_command(*arguments)
-            wait_for_copies(cluster, 3)
+        upgraded_desktops = desktops[:2]
+        peers = [exporter, *(desktop.peer for desktop in upgraded_desktops)]
+        with run_load(publisher, desktops, failures) as wait_for_upgrades:
             wait_for_upgrades()
-            retained_contents = dict(publisher.contents)
+            if not IS_CONTROL:
+                for nodes in cluster.trackers[:1], cluster.trackers[1:], [cluster.origin]:
+                    replace_binaries(nodes, new_binary)
+                    wait_for_upgrades()
+                for desktop in upgraded_desktops:
+                    desktop.install_binary(new_binary)
+                wait_for_upgrades()
+                replace_binaries(peers, new_binary)
+                add_replicas(cluster)
+        if not IS_CONTROL and not failures:
             for replica in cluster.replicas:
-                wait_until(lambda: not list_unstored_paths(replica, retained_contents), f"{replica.name} has the retained files")
-            for desktop in desktops[:2]:
-                wait_until(lambda: failures or desktop.peer.get_status().get("plain_package_total"), "a delta used", STEP_TIMEOUT_S)
-            step = "the removal of replicas"
-            cluster.change_roster("remove-replica", *(replica.address for replica in cluster.replicas))
-            replace_binaries(RELEASED_BINARY, reversed(nodes))
-        has_ended.set()
-        for thread in threads:
-            thread.join()
+                wait_until(lambda: not list_unstored_paths(replica, publisher.contents), f"{replica.name} has the retained files")
+            wait_until(lambda: is_upgrade_rebuilt(publisher, upgraded_desktops), "deltas used", STEP_TIMEOUT_S)
+            with run_load(publisher, desktops, failures) as wait_for_upgrades:
+                cluster.change_roster("remove-replica", *(replica.address for replica in cluster.replicas))
+                for desktop in upgraded_desktops:
+                    desktop.install_binary(RELEASED_BINARY)
+                wait_for_upgrades()
+                replace_binaries([*peers, cluster.origin, *cluster.trackers], RELEASED_BINARY)
         exporter.wait_for_export(cluster.origin.get_status()["generation"])
         failures += [f"{node.name}: {line}" for node in cluster.nodes for line in node.find_log_lines("damaged|panic")]
         failures += [f"conflicts: {alerts}"] if (alerts := cluster.list_alerts()) else []
