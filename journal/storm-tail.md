@@ -123,3 +123,12 @@ was 22.2 s, so that was not kept. The cause is unknown. On an idle host the orde
   get under 32 KiB/s, so they fall back to the servers for 10 to 50 MB. Neither a wider window nor the slower controller closed that gap.
 - **Partitions.** Neighbors that are cut off still count as holders and as downloaders for 30 s, so a file with one slow holder left passes for a common one in a storm.
   On 10 seeds of 100 peers the connected side's p99 fell from 34.5 to 30.6 s. Two looser conditions for supplements changed nothing.
+
+## On new seeds
+
+[scarce-pieces.md](scarce-pieces.md) has later attempts, none of which was kept. Commit aff1ad457 was simulated on seeds from 9500:
+
+- **`random`:** 31 of 40 seeds are within 1.5 x bound + 5 s, but four exceed 2.5 x bound + 5 s. Three of those take 6.2 to 7.9 s with bounds of 0.2 to 1.1 s, so
+  a wait that follows the schedule of common files nearly uses up their limit. Seed 9512 takes 166 s against 129 s, and was not traced.
+- **`storm`, seed 9500:** 30.9 s against 18.1 s. Four lagging machines need an old file of 54 MB with three holders.
+- **`old-lists`, seed 9501:** one installation takes 137 s, where the model of mirrors alone has 57 s. Its retired file of 64 MB has a single holder.

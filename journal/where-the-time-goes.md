@@ -183,3 +183,22 @@ had no archive when those peers started, and nothing had asked one since. Every 
 The reference storm has 1,000 peers on separate machines, and its p99 must never exceed that of 0.2.1 on the same seed. One host saturates at about 250 peers,
 and the simulator has only the current scheduler. **Is the p99 at 1,000 peers no worse than that of 0.2.1, and at what server bytes?**
 The smallest run that answers this has 10 peers on each of 100 machines with 4 cores, and one storm for each version on three new seeds.
+
+Commit aff1ad457 and 0.2.1 (f16bded) alternated on the same machines, in the order of the table. Both were built without cgo. The plan was
+`multi-host prepare --seed SEED --storms 1 --settle-time 20s --interval 60s --apt-count 20`, with three trackers, 12 mirrors, the round trips above and no replicas,
+which 0.2.1 lacks. No upgrade failed, and the checker found no violation. The CPU of all machines together peaked at 68 to 74%, and at 73 to 85% with 0.2.1.
+
+| Seed | Demand, GB | Version | p50, s | p99, s (limit) | Maximum, s | Server MB (limit) | A peer's CPU, s |
+|---|---|---|---|---|---|---|---|
+| 9501 | 12.5 | Current | 16.9 | **25.5** (23.0) | 31.5 | 165 (333) | 1.4 |
+| | | 0.2.1 | 18.0 | **26.4** | 29.1 | 166 | 1.8 |
+| 9502 | 16.4 | Current | 20.8 | **34.8** (30.7) | 39.2 | 182 (373) | 1.8 |
+| | | 0.2.1 | 25.3 | **35.9** | 39.2 | 224 | 2.3 |
+| 9503 | 14.9 | Current | 21.0 | **30.8** (27.6) | 32.2 | 183 (359) | 1.6 |
+| | | 0.2.1 | 22.5 | **31.3** | 35.7 | 204 | 2.0 |
+
+**The p99 is lower on all three seeds, by 2 to 3.5%, and still 2.5 to 4.1 s above its limit.** Each row is one run, and the current version always ran first.
+Runs A and D above differ by up to 1 s in storms that no change affected, so this shows no more than that the p99 is not worse. The maximum of seed 9501 is worse.
+The p50 is 6 to 18% lower, and duplicates are 230 to 330 MB instead of 390 to 500.
+
+The simulator's p99 for these seeds is 25.4, 34.5 and 30.6 s, within 1%. Its server bytes are 131, 161 and 257 MB, and its p50 is 2 to 3 s too low.
