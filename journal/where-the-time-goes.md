@@ -198,7 +198,7 @@ which 0.2.1 lacks. No upgrade failed, and the checker found no violation. The CP
 | | | 0.2.1 | 22.5 | **31.3** | 35.7 | 204 | 2.0 |
 
 **The p99 is lower on all three seeds, by 2 to 3.5%, and still 2.5 to 4.1 s above its limit.** Each row is one run, and the current version always ran first.
-Runs A and D above differ by up to 1 s in storms that no change affected, so this shows no more than that the p99 is not worse. The maximum of seed 9501 is worse.
+No run was repeated and the differences are about 1 s, so this shows no more than that the p99 is not worse. The maximum of seed 9501 is worse.
 The p50 is 6 to 18% lower, and duplicates are 230 to 330 MB instead of 390 to 500.
 
 The simulator's p99 for these seeds is 25.4, 34.5 and 30.6 s, within 1%. Its server bytes are 131, 161 and 257 MB, and its p50 is 2 to 3 s too low.
