@@ -3,10 +3,10 @@
 
 Trigger: the source is a list of one mirror. A package is withdrawn while the peer is dead, and only the origin lists that.
 An unprivileged user runs apt with at most 16 processes. With --seven-mirrors, the list has seven and the limit is 32.
-Expected: apt refuses the package; with seven mirrors, it may fail for a lack of processes instead.
-The control allows 128 processes.
+With --second-source, apt then tries the same package from a source without a list.
+Expected: apt refuses the package. The control allows 128 processes.
 """
-# variants: --seven-mirrors
+# variants: --seven-mirrors --second-source
 from lib import IS_CONTROL
 
 import random
@@ -17,7 +17,6 @@ from lib.mirror import Mirror
 from lib.site import RELEASES, start_site
 
 MIRROR_COUNT, PROCESS_LIMIT = (7, 32) if "--seven-mirrors" in sys.argv else (1, 16)
-EXPECTED_ERRORS = ["has withdrawn this file"] + (["Cannot fork", "too few free processes"] if MIRROR_COUNT > 1 else [])
 
 
 def check_promise():
@@ -28,15 +27,15 @@ def check_promise():
         machines = [site.create_machine(release) for release in RELEASES]
         for machine in machines:
             machine.write_file("etc/apt/mirrors", "".join(f"{mirror.url}\n" for mirror in mirrors))
-            machine.write_file("etc/apt/sources.list", "deb mirror+file:/etc/apt/mirrors stable main\n")
+            second_source = f"deb {site.mirror.url} stable main\n" if "--second-source" in sys.argv else ""
+            machine.write_file("etc/apt/sources.list", f"deb mirror+file:/etc/apt/mirrors stable main\n{second_source}")
             machine.enable_peer(peer, mirrors[0].url).require_success("apt-get update --error-on=any")
         peer.kill_process()
         site.cluster.origin.run_command("withdraw", "pool/main/harmful_1_amd64.deb")
         # The limit counts every process of the user on the host.
         script = f"cd /tmp; ulimit -p {128 if IS_CONTROL else PROCESS_LIMIT}; setpriv --reuid={random.randrange(40000, 60000)} apt-get download harmful"
         results = {machine.release: machine.run_script(script) for machine in machines}
-        actual = {release: (result.returncode, any(text in result.output for text in EXPECTED_ERRORS))
-                  for release, result in results.items()}
+        actual = {release: (result.returncode, "has withdrawn this file" in result.output) for release, result in results.items()}
         return set(actual.values()) == {(100, True)}, f"exit code and the refusal: expected (100, True), actual {actual}"
 
 

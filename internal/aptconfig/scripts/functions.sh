@@ -38,12 +38,15 @@ check_limit() {
 	return 1
 }
 
-# can_start_program fails unless pkgswarm can reserve 2 GiB of address space, 256 MiB of data and its threads.
-can_start_program() {
-	check_limit -v 2097152 && check_limit -d 262144 || return
+check_process_limit() {
 	# shellcheck disable=SC3045 # bash and dash name the process limit differently.
 	if ulimit -u >/dev/null 2>&1; then check_limit -u 256; else check_limit -p 256; fi
 }
+
+# can_start_program fails unless pkgswarm can reserve 2 GiB of address space, 256 MiB of data and its threads.
+can_start_program() { check_limit -v 2097152 && check_limit -d 262144 && check_process_limit; }
+
+fork_error="pkgswarm: too few free processes to check for withdrawals; raise 'ulimit -u'"
 
 print_limit_error() { printf '%s\n' "$limit_error" >&2; }
 
@@ -60,49 +63,55 @@ create_output_directory() {
 	return 1
 }
 
-# print_list_downloads prints the URL and the path of each of one archive's lists that output_directory lacks.
-print_list_downloads() {
+# download_list replaces the calling subshell with the download of url, and prints its messages.
+# Each URL has its own apt-helper, because that has one queue for all ports of a host, which a hung server blocks.
+download_list() {
+	export LC_ALL=C PKGSWARM_USE_STOCK_METHOD=1
+	# shellcheck disable=SC2086 # Each line is one option.
+	exec timeout 4 /usr/lib/apt/apt-helper $options --option=Acquire::Retries=0 --option=Acquire::http::No-Cache=true \
+		download-file "$url" "$output_directory/$list_count" </dev/null 2>&1
+}
+
+# for_each_missing_list runs list_command with each url of one archive whose list output_directory lacks.
+for_each_missing_list() {
 	while IFS= read -r url; do
 		list_count=$((list_count + 1))
-		[ -e "$output_directory/$list_count" ] || printf '%s\n' "$url" "$output_directory/$list_count"
+		[ -e "$output_directory/$list_count" ] || "$list_command"
 	done <"$copy_directory/@LIST_URLS@"
 }
 
-# download_lists PROCESS_COUNT downloads the missing lists, at most PROCESS_COUNT at a time. 0 is no limit.
-# Each URL has its own apt-helper, because that has one queue for all ports of a host, which a hung server blocks.
-# It replaces the calling subshell, which saves a process, and prints the helpers' messages.
-download_lists() {
-	export LC_ALL=C PKGSWARM_USE_STOCK_METHOD=1
-	downloads=$(for_each_archive print_list_downloads)
-	[ -n "$downloads" ] || exit 0
-	# shellcheck disable=SC2086 # Each line is one option.
-	exec timeout 4 xargs -d '\n' -n 2 -P "$1" /usr/lib/apt/apt-helper $options --option=Acquire::Retries=0 \
-		--option=Acquire::http::No-Cache=true download-file <<-END
-		$downloads
-	END
-} 2>&1
+start_download() { download_list & }
+retry_download() { messages=$messages$(download_list); }
+
+has_fork_error() {
+	case $messages in
+	*[Cc]'annot fork'* | *'Failed to fork'* | *'fork system call failed'* | *': fork: '*) return 0 ;;
+	esac
+	return 1
+}
 
 # fetch_withdrawals SETTINGS prints the hashes that the servers list, for a machine on which pkgswarm cannot start.
 # They are not signed, so they may only refuse a file. SETTINGS has a line NAME=VALUE for each setting of apt.
-# It fails if the limit on processes has prevented a request.
-fetch_withdrawals() (
-	options=$(printf '%s\n' "$1" | sed -nE '/%|=$/d; s/^(Acquire::|APT::Sandbox::|Dir=|Dir::Etc)/--option=&/p')
+# It ends the calling subshell, with an error if the limit on processes has prevented a request.
+fetch_withdrawals() {
+	options=$(printf '%s\n' "$1" | sed -nE '/%|=$/d; s/^(Acquire::|APT::Sandbox::|Dir=|Dir::Etc)/--option=&/p') || exit
 	output_directory=$(create_output_directory) || exit $(($? != 1)) # A failed fork has another exit code than 1.
 	trap 'rm -rf "$output_directory"' EXIT
 	chown _apt "$output_directory"
-	IFS=$newline list_count=0
+	IFS=$newline list_count=0 list_command=start_download
 	set -f
-	# Under a low process limit, concurrent helpers leave no process for their methods. 124 is the exit code of a timeout.
-	messages=$(download_lists 0) || [ $? = 124 ] || messages=$(download_lists 1)
+	messages=$(exec 2>&1 && export LC_ALL=C && trap wait EXIT && for_each_archive for_each_missing_list)
+	if has_fork_error; then
+		messages='' list_command=retry_download
+		for_each_archive for_each_missing_list
+	fi
 	set +f
 	for path in "$output_directory"/*; do
 		head -c 1000000 "$path" | grep -xE '[0-9a-f]{64}'
 	done
-	case $messages in
-	*[Cc]'annot fork'* | *'Failed to fork'* | *'fork system call failed'* | *': fork: '*) exit 1 ;;
-	esac
-	exit 0
-) 2>/dev/null
+	! has_fork_error
+	exit
+} 2>/dev/null
 
 # find_withdrawal HASH WITHDRAWALS sets refusal to the text for apt, or fails if no line of WITHDRAWALS has HASH.
 # It starts no process either.

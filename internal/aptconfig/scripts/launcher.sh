@@ -6,12 +6,32 @@
 
 is_installed() { [ -x '@PROGRAM@' ]; }
 
+# needs_fetch succeeds unless another script asks the servers about the request: the hook for a file that apt installs
+# from its cache, or the launcher of the mirror list that has redirected it.
+needs_fetch() {
+	[ -z "$is_in_cache" ] || [ -n "$is_download_only" ] || return
+	[ "$scheme" != "$source_scheme" ] || return 0
+	case $settings in
+	*Dir::Bin::[Mm]ethods::"$source_scheme"='@SCRIPT_DIRECTORY@/mirror'*) return 1 ;;
+	esac
+}
+
+# add_fetched_withdrawals sets has_fetched unless a fork fails, which ends the shell except in "command eval".
+# Under a low process limit, the methods of one apt hold a lock on descriptor 4, which only its user can open.
+# Otherwise, or without /proc, flock fails at once.
+add_fetched_withdrawals() {
+	check_process_limit || command exec 4<"/proc/$PPID/fd"
+	# shellcheck disable=SC2016 # eval expands them.
+	command eval 'flock 4; withdrawals=$withdrawals$newline$(fetch_withdrawals "$settings")' && has_fetched=1
+	exec 4<&-
+} 2>/dev/null
+
 # filter_requests copies apt's messages, but answers each request for a withdrawn file on descriptor 3, if pkgswarm is
 # installed. It answers one for Plain-Hashes with an empty file, as pkgswarm does after a failure: apt's own method could
 # fail the update.
 filter_requests() {
-	withdrawals=$(print_saved_withdrawals) settings='' has_fetched='' is_download_only=''
-	message='' uri='' hash='' is_index='' is_in_cache='' list_path='' hashes=''
+	settings='' has_fetched='' is_download_only=''
+	message='' uri='' hash='' is_index='' is_in_cache='' list_path='' hashes='' source_scheme=''
 	while IFS= read -r line; do
 		message=$message$line$newline
 		field=${line#Expected-}
@@ -20,6 +40,7 @@ filter_requests() {
 		'Config-Item: APT::Get::Download-Only='[1ty]*) is_download_only=1 ;;
 		'Config-Item: '*) settings=$settings${line#* }$newline ;;
 		'URI: '*) uri=${line#* } ;;
+		'Target-Repo-URI: '*) source_scheme=${line#* } source_scheme=${source_scheme%%:*} ;;
 		'Expected-SHA256: '*) hash=${line#* } ;;
 		'Index-File: true') is_index=1 ;;
 		'Filename: '*_Plain-Hashes) list_path=${line#* } ;;
@@ -27,21 +48,20 @@ filter_requests() {
 		'')
 			[ -z "$is_index" ] && is_installed || hash=''
 			is_unchecked=''
-			# The hook asks the servers about the files that apt installs from its cache.
-			if [ -n "$hash" ] && [ -z "$has_fetched" ] && { [ -z "$is_in_cache" ] || [ -n "$is_download_only" ]; }; then
-				withdrawals=$withdrawals$newline$(fetch_withdrawals "$settings") && has_fetched=1 || is_unchecked=1
+			if [ -n "$hash" ] && [ -z "$has_fetched" ] && needs_fetch; then
+				add_fetched_withdrawals
+				[ -n "$has_fetched" ] || is_unchecked=1
 			fi
 			if [ -n "$list_path" ] && [ -n "$hashes" ] && rm -f "$list_path" && (set -C && true >"$list_path"); then
 				printf '201 URI Done\nURI: %s\nFilename: %s\nSize: 0\n%s\n' "$uri" "$list_path" "$hashes" >&3
 			elif [ -n "$hash" ] && find_withdrawal "$hash" "$withdrawals"; then
 				printf '400 URI Failure\nURI: %s\nMessage: pkgswarm: %s\n\n' "$uri" "$refusal" >&3
 			elif [ -n "$is_unchecked" ]; then
-				printf '400 URI Failure\nURI: %s\nMessage: pkgswarm: %s\n\n' "$uri" \
-					"too few free processes to check for withdrawals; raise 'ulimit -u'" >&3
+				printf '400 URI Failure\nURI: %s\nMessage: %s\nTransient-Failure: true\n\n' "$uri" "$fork_error" >&3
 			else
 				printf '%s' "$message"
 			fi
-			message='' uri='' hash='' is_index='' is_in_cache='' list_path='' hashes=''
+			message='' uri='' hash='' is_index='' is_in_cache='' list_path='' hashes='' source_scheme=''
 			;;
 		esac
 	done
@@ -51,8 +71,10 @@ filter_requests() {
 trap 'case $? in 0 | 100) ;; *) printf "100 Capabilities\nVersion: 1.0\n\n" ;; esac' EXIT
 scheme='@SCHEME@'
 if ! is_installed || ! can_start_program; then
-	[ "${scheme#mirror}" = "$scheme" ] || exec '/usr/lib/apt/methods/@SCHEME@' # A mirror list only redirects.
-	if ! is_installed || ! is_on_hold; then
+	if [ "${scheme#mirror}" != "$scheme" ] && { ! is_installed || is_on_hold; }; then
+		exec '/usr/lib/apt/methods/@SCHEME@' # A mirror list only redirects.
+	elif ! is_installed || ! is_on_hold; then
+		withdrawals=$(print_saved_withdrawals)
 		exec 3>&1
 		# The first line is the filter's process ID. apt sees the method's exit only once the filter has ended too.
 		{
