@@ -13,7 +13,24 @@
 - **Fourth fix:** After each refusal apt tries the list's next mirror, whose method keeps four processes. Seven mirrors exhausted a limit of 32, and a failed
   `fork` read as "not withdrawn", even for a saved withdrawal. The saved list and the search now use only builtins, and a fetch that cannot fork fails the download.
   apt waits forever for a method that exits before its capabilities, so one that cannot fork now prints them first.
-- **Cost:** With room for the method but none for the check, other packages fail too: below 12 processes, or 16 with a mirror list. The concurrent checks
-  of several methods can also exhaust a higher limit. Six packages from seven mirrors failed in 7 of 8 runs with 48 processes, in 1 with 64 and in none with 100.
-  With one helper for each archive and no such failure, all 24 runs had succeeded.
-- **Tests:** `withdrawal/process-limit-hides-no-withdrawal.py`, `withdrawal/hung-archive-hides-no-withdrawal.py` and `withdrawal/hung-server-hides-no-withdrawal.py`.
+- **Regression:** Each method ran its own check, and the checks took the processes of each other and of starting methods. Six packages from seven mirrors
+  failed in 7 of 8 runs with 48 processes and in 1 with 64. Commit ee9055c1, with one helper for each archive and no such failure, passed all.
+- **Fifth fix:** The mirror list's method has the filter too. It gets each request before any mirror's method starts, so it checks once, and its refusal
+  starts no further method. Methods of other sources hold an `flock` on apt's `/proc/PID/fd`, and a failed check is a transient failure, which apt retries.
+  Each request has its own `timeout`, without `xargs`: with one for all, a hung server could use up the sequential pass.
+- **Rejected without a trial:** A result file for all methods needs an unforgeable name, free space and removal after `SIGKILL`, and a stale one would pass a withdrawn file.
+  Three processes for each method need a FIFO or `/proc`.
+- **Result:** Limits of 8 to 128, lists of 1, 3 and 7 mirrors, saved and fetched withdrawals, apt 2.6 and 3.0; one run for each case:
+
+  | | ee9055c1 | Now |
+  |---|---|---|
+  | Highest limit that delivered the withdrawn file, with 1, 3 and 7 mirrors | 14, 24, 40 | none |
+  | Lowest limit from which one package always arrived | 11 or 12 | 13 or 14 |
+  | The same for six packages from 3 mirrors, and from 7 | 20 to 32, 32 to 36 | 24, 24 to 32 |
+  | Runs that hung | many | none |
+
+  Six packages from seven mirrors arrived in 16 of 16 runs with 48 processes, and with 64. A frozen origin or a full `/tmp` only added time.
+  Six packages from six sources needed 32 processes (ee9055c1: 48), or 48 without `/proc`, where failed checks also left temporary directories.
+- **Cost:** A mirror list takes three more processes. With too few for the check, other packages fail too, which is a known issue.
+- **Tests:** `withdrawal/process-limit-hides-no-withdrawal.py`, `withdrawal/process-limit-passes-other-packages.py`,
+  `withdrawal/hung-archive-hides-no-withdrawal.py` and `withdrawal/hung-server-hides-no-withdrawal.py`.
