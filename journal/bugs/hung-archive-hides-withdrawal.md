@@ -18,6 +18,7 @@
 - **Fifth fix:** The mirror list's method has the filter too. It gets each request before any mirror's method starts, so it checks once, and its refusal
   starts no further method. Methods of other sources hold an `flock` on apt's `/proc/PID/fd`, and a failed check is a transient failure, which apt retries.
   Each request has its own `timeout`, without `xargs`: with one for all, a hung server could use up the sequential pass.
+  dpkg's hook had ignored a check that could not fork, and now fails too (`withdrawal/hook-fails-without-free-processes.py`).
 - **Rejected without a trial:** A result file for all methods needs an unforgeable name, free space and removal after `SIGKILL`, and a stale one would pass a withdrawn file.
   Three processes for each method need a FIFO or `/proc`.
 - **Result:** Limits of 8 to 128, lists of 1, 3 and 7 mirrors, saved and fetched withdrawals, apt 2.6 and 3.0; one run for each case:

@@ -22,7 +22,10 @@ if [ -t 1 ] && can_start_program; then
 	run_program print-savings 2>/dev/null
 fi
 if ! can_start_program || ! withdrawals=$(run_program print-withdrawals 2>/dev/null); then
-	withdrawals=$(print_saved_withdrawals; fetch_withdrawals "$input")
+	withdrawals=$(print_saved_withdrawals; fetch_withdrawals "$input") || {
+		printf '%s\n' "$fork_error" >&2
+		exit 1
+	}
 fi
 [ -n "$withdrawals" ] || exit 0
 printf '%s\n' "$paths" | {
