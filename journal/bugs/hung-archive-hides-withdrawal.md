@@ -33,5 +33,11 @@
   Six packages from seven mirrors arrived in 16 of 16 runs with 48 processes, and with 64. A frozen origin or a full `/tmp` only added time.
   Six packages from six sources needed 32 processes (ee9055c1: 48), or 48 without `/proc`, where failed checks also left temporary directories.
 - **Cost:** A mirror list takes three more processes. With too few for the check, other packages fail too, which is a known issue.
+- **Independent check (model-labelled):** apt 2.6 and 3.0 ran update, install, download and source with the fifth fix and with aff1ad457, once for each case.
+  Without a limit, with the program present or deleted, exit codes and files equaled stock apt's. Under `ulimit -v 524288`, the cases were ten combinations of
+  mirror lists, `file:`, `copy:` and `http` sources, no network, a full or read-only `/tmp`, bash as `sh`, a killed apt, two concurrent users and a hold.
+  None hung, passed a withdrawn file or ended the hold. With a read-only `/tmp`, update and a user's download from a mirror list fail, as with stock apt.
+  One cost remains: apt names no source for a source package, so the list and its mirror both check it, in 8.2 s instead of 4.2 s with a frozen origin.
+  Omitting the list's check would undo the fifth fix for source packages.
 - **Tests:** `withdrawal/process-limit-hides-no-withdrawal.py`, `withdrawal/process-limit-passes-other-packages.py`,
   `withdrawal/hung-archive-hides-no-withdrawal.py` and `withdrawal/hung-server-hides-no-withdrawal.py`.
