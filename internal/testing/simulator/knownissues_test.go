@@ -7,6 +7,7 @@ import (
 
 	"pkgswarm/internal/testing/testcheck"
 	"pkgswarm/internal/testing/workload"
+	"pkgswarm/internal/transfer/pacer"
 )
 
 // The tests of this file are expected failures. Each is named after the correct behavior.
@@ -191,4 +192,41 @@ func TestStormOfALargeFileOnSlowUplinksKeepsTheSpeedFloor(t *testing.T) {
 	expectSpeedFloorMiss(t, generateInstalls(installConfig{
 		clientCount: 10, holderCount: 4, fileCount: 1, totalSize: 80e6, uplink: 2 * workload.Mbit,
 	}))
+}
+
+// countUpgradesLostWithOrigin destroys the origin once its uplink could have sent the requested
+// new files copyCount times, and returns the number of upgrades that do not finish.
+func countUpgradesLostWithOrigin(t *testing.T, trace *workload.Trace, copyCount float64) int {
+	t.Helper()
+	s := newSimulation(trace, Config{})
+	var newBytes int64
+	for file, b := range s.files {
+		if file.Generation > trace.HistoryGenerationCount {
+			newBytes += b.Size
+		}
+	}
+	lossTime := pacer.ComputeTransferTime(int64(copyCount*float64(newBytes)), float64(trace.Servers.OriginUplink))
+	for _, upgrade := range trace.Upgrades {
+		if upgrade.Start >= lossTime {
+			t.Fatalf("expected every upgrade to start before %v, actual start %v", lossTime, upgrade.Start)
+		}
+	}
+	s.origin.scheduleAt(epoch+lossTime, func() {
+		s.origin.isDestroyed = true
+		s.origin.leaveSwarm()
+	})
+	testcheck.RequireNoError(t, s.runTrace(t.Context(), 2*time.Minute))
+	return s.collectResult().UnfinishedCount
+}
+
+// The origin sends a large file with one downloader last, and below the rate of its uplink.
+func TestUpgradesFinishWhenTheOriginIsLostAfterTheTimeForOneAndAHalfCopies(t *testing.T) {
+	t.Parallel()
+	trace := workload.GenerateStorm(workload.NewStormConfig(1, 60))
+	trace.Servers.MirrorSyncDelay = 24 * time.Hour
+	if unfinishedCount := countUpgradesLostWithOrigin(t, trace, 2); unfinishedCount > 0 {
+		t.Errorf("control: expected no unfinished upgrade with copyCount 2, actual %d", unfinishedCount)
+	}
+	unfinishedCount := countUpgradesLostWithOrigin(t, trace, 1.5)
+	testcheck.ExpectKnownIssue(t, unfinishedCount == 0, "expected no unfinished upgrade, actual %d", unfinishedCount)
 }
