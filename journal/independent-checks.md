@@ -148,6 +148,8 @@ The codec's module tokens only got 30 s of their fuzz test. Partial files of aba
 After those fixes, at commit b8796b6a, the recorder ran again with seeds 9461, 9462 and 9464: 744,000 checks, and no wrong byte. With seed 9461, seven requests
 still exceeded the bound of 60 s. The three that the checker prints were for one file, and failed after 73 to 100 s. Five notes of failed rebuilds were not traced.
 
+[Recorded features](recorded-features.md) continues these runs, and traces the failed rebuilds.
+
 ## Copies by checksum, lost files and process limits
 
 A model that had not written these changes tested them on real processes, beside commit ee9055c1. It found four bugs, and wrote their fixes itself.
