@@ -30,7 +30,7 @@ A seed does not fix the schedule, because the threads share one generator.
 
 | Seed | Features | Result |
 |---|---|---|
-| 9461, twice | None | 5 requests exceeded 60 s in the first, before the fix for lost files. The second passed. |
+| 9461, twice | None | Both preceded the fix for lost files. 5 requests exceeded 60 s in the first; the second, with more withdrawals, passed. |
 | 11, 13 | `serve` | Passed |
 | 12 | Sites | A partitioned exporting peer confirmed its head at its own export: a [known issue](../docs/reference/known-issues.md). |
 | 14 | Frequent withdrawals, downlinks from 2 Mbit/s | Two first installations exceeded 60 s on those links. One wrong rule. |
@@ -41,7 +41,7 @@ A seed does not fix the schedule, because the threads share one generator.
 
 ## Rules that were narrowed
 
-Each had reported a case that the manual permits or lists. A second model reviewed them, and tightened the rules for clocks, rollbacks and partitions.
+Each had reported a case that the manual permits or lists. A second model then tightened the rules for clocks, rollbacks and partitions.
 
 | Rule | No longer applies to |
 |---|---|
