@@ -187,7 +187,7 @@ without the retry time, and without the early reconnection of a waiting client. 
 ## Tests and checkers that changed after 601539fb
 
 This check is model-labelled. Its author read every hunk that changes or deletes a line of an existing test, script, checker, fault schedule or benchmark.
-It wrote only the changes of the last row. No benchmark criterion changed.
+It wrote only the last row's changes, the restored waits of the rolling upgrade, and the two stricter rules of G2. No benchmark criterion changed.
 
 | Tests | Verdict |
 |---|---|
@@ -196,14 +196,16 @@ It wrote only the changes of the last row. No benchmark criterion changed.
 | The store's `writePrefix` | The same assertions. The old wait was wrong: it rescheduled the sync whose end it awaited. |
 | `TestSourceCheckFailsOnlyWithoutData`, the tests of the known issues' page, `apt/hold-ignores-remote-list-of-other-archive`, `recovery/other-download-does-not-delay-lost-file` | Stricter: more cases, or no failure marker. |
 | `delta/one-slow-response-does-not-select-rebuild` | Its old case is unchanged. |
-| `withdrawal/process-limit-hides-no-withdrawal --seven-mirrors` | It was an expected failure, and now accepts a lack of processes as the refusal. The withdrawn file must still fail. **No test requires that other packages download under that limit, and [some do not](bugs/hung-archive-hides-withdrawal.md).** |
+| `withdrawal/process-limit-hides-no-withdrawal --seven-mirrors` | **Was looser; restored** by bb044bdb. It accepted a lack of processes as the refusal, and no test showed that [other packages failed too](bugs/hung-archive-hides-withdrawal.md). |
+| `packaging/rolling-upgrade-serves-apt` | Its wait for a delta was wrong, because apt never waits for a build; the new one is stricter. **Looser, and partly restored:** 926254bb stopped requiring upgrades after each node. They are required after each role again, in both directions, and after the first tracker's upgrade. |
 | The fault schedules' upload probe | The same limits. The old probe was wrong: a relayed copy gave the file a second source. |
 | The fault schedules' `rotate-key` | With replicas it adds `--accept-roster` after that refusal, as the guide does. No schedule checks the refusal itself. |
-| `packaging/test/guest` | Every step remains, and `report` gained an assertion. The failures and `serve` now start from a fresh installation. **Looser:** the purge no longer followed the upgrade from 0.1 with modernized sources. |
+| `packaging/test/guest` | Every step remains, and `report` gained an assertion. The failures and `serve` now start from a fresh installation. **Was looser; restored** by 926254bb: the purge did not follow the upgrade from 0.1 with modernized sources. |
 | The recorder's R8, for a file that was in apt's cache before | As strict. Without `--plain` that cache is empty. With it, apt starts no method for the file, and the new rule about dpkg applies. |
-| The recorder's G2, for a cut-off peer whose own export is a mirror of the roster | **Looser, by a [known issue](../docs/reference/known-issues.md#an-outdated-release-file)** that has its own expected failure: during a rollout change, a stale release file there is a note, as it is without that change. |
-| The recorder's G2, for a mirror that is rolled back or an unreachable upstream | Only `--upstream` has these faults, so no earlier run loses a check. |
+| The recorder's G2, for a cut-off peer whose own export is a mirror of the roster | **Looser, by a [known issue](../docs/reference/known-issues.md#an-outdated-release-file)** that has its own expected failure: during a rollout change, a stale release file there is a note, as it is without that change. A new rule requires every other peer without a network to refuse `InRelease`. |
+| The recorder's G2, for a mirror that is rolled back or an unreachable upstream | Only `--upstream` has these faults, so no earlier run loses a check. During a rollback the rule was skipped; it now requires that apt's lists do not go back. |
 | The recorder's P4, after a restore of the origin | It exempts the replaced content of mutable paths. The old rule was wrong: no index lists that content, and no path serves it. |
+| The recorder's rule that a publish succeeds | It exempts the refusal for disagreeing clocks, only if no majority has one offset. The old rule was wrong: that refusal is documented. |
 | The recorder's rule to follow within 20 s | It starts 20 s after the peer's first start. Without `--upstream`, nothing was acknowledged before. |
 | The recorder's D5 and D6 | Stricter: an unexplained failure of a rebuild is a violation, and D6 covers every full replica. |
 | `nginx` with several publishes, `package-storm --stock-apt`, `publish-time` | New runs. `publish-time` also waits for idle replicas, after it has taken its figures. |

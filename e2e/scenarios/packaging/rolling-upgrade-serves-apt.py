@@ -177,8 +177,9 @@ def check_promise():
                 cluster.change_roster("remove-replica", *(replica.address for replica in cluster.replicas))
                 for desktop in upgraded_desktops:
                     desktop.install_binary(RELEASED_BINARY)
-                wait_for_upgrades()
-                replace_binaries([*peers, cluster.origin, *cluster.trackers], RELEASED_BINARY)
+                for nodes in peers, [cluster.origin], cluster.trackers:
+                    wait_for_upgrades()
+                    replace_binaries(nodes, RELEASED_BINARY)
         exporter.wait_for_export(cluster.origin.get_status()["generation"])
         failures += [f"{node.name}: {line}" for node in cluster.nodes for line in node.find_log_lines("damaged|panic")]
         failures += [f"conflicts: {alerts}"] if (alerts := cluster.list_alerts()) else []

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: dpkg's hook does not accept a package if the process limit prevents its check.
+"""dpkg's hook does not accept a package if the process limit prevents its check.
 
 Trigger: a package is withdrawn while the peer is dead. An unprivileged user, as in a rootless container, runs the hook
 for it with at most 4 processes.

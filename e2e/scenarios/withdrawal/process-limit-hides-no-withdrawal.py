@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: a low process limit does not hide a withdrawal.
+"""A low process limit does not hide a withdrawal.
 
 Trigger: the source is a list of one mirror. A package is withdrawn while the peer is dead, and only the origin lists that.
 An unprivileged user runs apt with at most 16 processes. With --seven-mirrors, the list has seven and the limit is 32.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R8: under a low process limit, the check for withdrawals does not fail other packages.
+"""Under a low process limit, the check for withdrawals does not fail other packages.
 
 Trigger: the peer is dead, and an unprivileged user downloads six packages from a list of seven mirrors, with at most
 40 processes. With --separate-sources, each package has a source on its own host. With --lowest-limit, the list has
