@@ -162,5 +162,6 @@ Codes such as B9 or R8, here and in the names of the recorder's rules, numbered 
 | [where-the-time-goes](where-the-time-goes.md) | Storms of 1,000 and 5,000 real peers, phase by phase | |
 | [early-measurements](early-measurements.md) | Capacity, longevity and storage figures of version 0.1 | |
 | [measurements-before-0.2.1](measurements-before-0.2.1.md) | Storms, random workloads and other scenarios before 0.2.1 | |
+| [measurements-after-0.2.1](measurements-after-0.2.1.md) | Storms, days and publishes of several commits after 0.2.1 | |
 | [scenario-library](scenario-library.md) | One library and one runner for the scenarios | |
 | [leads-of-publishing](leads-of-publishing.md), [leads-of-store-and-deltas](leads-of-store-and-deltas.md) | Suspected bugs of 0.2.1, and their reproductions | |

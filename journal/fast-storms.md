@@ -119,7 +119,7 @@ Twelve seeds had not shown that.
 
 ## What remains
 
-[The final runs](../docs/reference/performance.md#a-storm-with-fast-mirrors) miss the storm's limit on seed 9412, with 442 against 346 MB. Rare files are 186 MB of that, against 11 and 14 on
+[The final runs](measurements-after-0.2.1.md#a-storm-with-fast-mirrors) miss the storm's limit on seed 9412, with 442 against 346 MB. Rare files are 186 MB of that, against 11 and 14 on
 the other seeds. The simulator has 346 MB on that seed, with 127 for rare files. **The guess that symmetric NATs cause this was wrong.** A trace of every mirror
 request shows that over 100 of the 127 MB are one new file of 53 MB, which all 60 machines need. Its first downloaders see no holder and fewer than 7 others,
 so the floor of rare files applies, and two with fast downlinks take 53 and 25 MB in their first 1.3 s. NATs explain about 3 MB.

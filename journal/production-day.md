@@ -105,7 +105,7 @@ Those with a ‡ also failed the check of the idle round trips. No upgrade faile
 | | 9421 | 6c8a5f19 | 3.4 | 27.3 | 93.4% | 329 (703) |
 | | 9422 | 6c8a5f19 | 2.9 | 25.4 | 92.8% | 293 (655) |
 
-[The valid runs](../docs/reference/performance.md#a-day-with-idle-mirrors), of commit 37fa102c, sent more on every seed: 0 to 12% with prefetch, and 4 to 33% without. The load and the code both differ,
+[The valid runs](measurements-after-0.2.1.md#a-day-with-idle-mirrors), of commit 37fa102c, sent more on every seed: 0 to 12% with prefetch, and 4 to 33% without. The load and the code both differ,
 including the strict floor for cached packages, so the cause is not known. Their host was a virtual machine, whose CPUs waited for physical ones for a total of 615 s in `production-day` 9421,
 560 s in `production-day-prefetch` 9422, and 6 to 146 s in the others, of about 6,500 CPU seconds available in each run.
 
@@ -126,7 +126,7 @@ including the strict floor for cached packages, so the cause is not known. Their
 - **`small-files`.** Letting outpaced mirrors start at the client's last file took 4.1, 4.3 and 3.7 s against 5.0, 4.6 and 4.1 s, on a loaded host where nginx took 3.6, 3.1 and 2.8 s. It was not kept: two of three runs
   still missed, and the mirror's link stayed busy. Why the pause for outpaced mirrors does not apply there was not determined.
 - **Production size** was not simulated. A day on the production archive costs 4 to 7 CPU seconds for each GB, so 200,000 peers would take about 20 CPU hours and 200 GB. Popularity follows the rank, so 5,000 peers on 5,000 packages
-  have as many installations of their rarest package as 200,000 on 60,000, and a larger share of compulsory bytes. [Performance](../docs/reference/performance.md#simulated) has both series.
+  have as many installations of their rarest package as 200,000 on 60,000, and a larger share of compulsory bytes. [A later entry](measurements-after-0.2.1.md#simulated) has both series.
 
 ## Offload does not yet rise with the swarm on the production archive
 

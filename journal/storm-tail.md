@@ -96,7 +96,7 @@ preference for fast uplinks then outweighed popularity, and the p50 of seed 9321
 ## Real processes
 
 Before the changes, on an idle host (commit fdd2e029 against 0.2.1), seeds 9320 to 9322 had a p99 of 43.0 and 44.7, 37.2 and 35.9, and 23.6 and 23.8 s.
-Afterwards, on a loaded one, seed 9321 had 34.1 s; [performance.md](../docs/reference/performance.md#a-storm-of-100-machines) has three new seeds.
+Afterwards, on a loaded one, seed 9321 had 34.1 s; [a later entry](measurements-after-0.2.1.md#a-storm-of-100-machines) has three new seeds.
 
 Commit 9ef1eba0 on a loaded host, where the runs marked ‡ failed the check of its CPU:
 
