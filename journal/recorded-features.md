@@ -32,7 +32,7 @@ A seed does not fix the schedule, because the threads share one generator.
 |---|---|---|
 | 9461, twice | None | Both preceded the fix for lost files. 5 requests exceeded 60 s in the first; the second, with more withdrawals, passed. |
 | 11, 13 | `serve` | Passed |
-| 12 | Sites | A partitioned exporting peer confirmed its head at its own export: a [known issue](../docs/reference/known-issues.md). |
+| 12 | Sites | A partitioned exporting peer confirmed its head at its own export: [fixed](bugs/own-export-confirms-head.md) after these runs. |
 | 14 | Frequent withdrawals, downlinks from 2 Mbit/s | Two first installations exceeded 60 s on those links. One wrong rule. |
 | 16 | `serve`, faults only of servers | Four wrong rules |
 | 17 | 34 peers | [A prefetch deleted a plain package](bugs/prefetch-deletes-plain-package.md). Its test also showed that prefetch fails for a root that was enabled from inside, a known issue. |

@@ -23,6 +23,7 @@ func (p *peer) createHeadSource() *headsource.Source {
 	return headsource.New(headsource.Config{
 		States: p.states, Contacts: p.local.State().Contacts, Logger: p.logger,
 		ReplicaKey:         p.replicaKey,
+		HasExport:          p.exporter != nil,
 		PollInterval:       time.Duration(p.config.PollInterval),
 		SynchronizeTracker: func(ctx context.Context) error { return p.tracker.Synchronize(ctx) },
 		FetchStates: func(ctx context.Context, serverURLs []string, onState func([]byte)) {

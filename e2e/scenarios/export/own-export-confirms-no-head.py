@@ -4,7 +4,6 @@
 Trigger: an exporting peer misses a publish, and reaches only the roster's mirror that serves its own export.
 Expected: its gateway refuses the release file. In the control, that mirror serves nothing.
 """
-# expected-failure: status code: expected 503, actual 200
 from lib import IS_CONTROL
 
 from lib.check import run_check

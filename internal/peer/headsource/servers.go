@@ -65,7 +65,7 @@ func (q *serverQuery) startRequests(ctx context.Context, serverURLs []string) {
 			q.requests.Go(func() { q.queryOrigin(ctx) })
 		case slices.Contains(contentServerURLs, serverURL):
 			// A replica may be behind, so it confirms a state only as a mirror does.
-			q.requests.Go(func() { q.fetchStates(ctx, []string{serverURL}, func() {}) })
+			q.requests.Go(func() { q.fetchStates(ctx, []string{serverURL}, q.confirmHead) })
 		default:
 			mirrorURLs = append(mirrorURLs, serverURL)
 		}
@@ -79,13 +79,18 @@ func (q *serverQuery) queryOrigin(ctx context.Context) {
 	q.fetchStates(ctx, []string{q.roster.OriginURL}, func() {
 		q.hasAuthorityAnswer.Store(true)
 		q.hasOriginConfirmed.Store(true)
+		q.confirmHead()
 	})
 	q.isOriginDone.Store(true)
 	q.changes.NotifyAll()
 }
 
 func (q *serverQuery) queryMirrors(ctx context.Context, mirrorURLs []string) {
-	if q.fetchStates(ctx, mirrorURLs, func() {}) {
+	onNewestHead := q.confirmHead
+	if q.config.HasExport {
+		onNewestHead = func() {}
+	}
+	if q.fetchStates(ctx, mirrorURLs, onNewestHead) {
 		q.hasMirrorAnswer.Store(true)
 	}
 	// A query that the origin's confirmation has canceled says nothing about a slow mirror.
@@ -94,7 +99,12 @@ func (q *serverQuery) queryMirrors(ctx context.Context, mirrorURLs []string) {
 	}
 }
 
-// fetchStates calls onNewestHead before it records a confirmation. It reports whether a server has sent a valid state.
+func (q *serverQuery) confirmHead() {
+	q.recordAnswer()
+	q.onConfirmation()
+}
+
+// fetchStates calls onNewestHead for each server that has the newest head. It reports whether one has a valid state.
 func (q *serverQuery) fetchStates(ctx context.Context, serverURLs []string, onNewestHead func()) (hasAnswer bool) {
 	q.config.FetchStates(ctx, serverURLs, func(encodedState []byte) {
 		if q.Receive(encodedState) != nil {
@@ -104,8 +114,6 @@ func (q *serverQuery) fetchStates(ctx context.Context, serverURLs []string, onNe
 		q.hasServerAnswer.Store(true)
 		if q.config.States.State().HasHeadOf(encodedState) {
 			onNewestHead()
-			q.recordAnswer()
-			q.onConfirmation()
 		}
 	})
 	return hasAnswer

@@ -27,6 +27,8 @@ type Config struct {
 	Contacts []discovery.Contact
 	// ReplicaKey is zero unless the peer is one of the roster's replicas.
 	ReplicaKey index.PublicKey
+	// HasExport is set on an exporting peer. Any mirror may serve that export, so none confirms the peer's head.
+	HasExport bool
 	// PollInterval is the longest time between two polls in a small swarm while no tracker can be relied on.
 	PollInterval time.Duration
 	Logger       *slog.Logger
