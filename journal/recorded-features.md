@@ -45,7 +45,7 @@ Each had reported a case that the manual permits or lists. A second model then t
 
 | Rule | No longer applies to |
 |---|---|
-| `InRelease` is current during a rollout change | The exporting mirror of the roster while it is cut off: the known issue above |
+| `InRelease` is current during a rollout change | The exporting mirror of the roster while it is cut off. The exemption ended with the fix. |
 | Acknowledged files stay on a majority | The replaced content of a mutable path, after the origin's disk was replaced. No path names it. |
 | A publish succeeds | A refusal that names the clocks, while no majority of them agrees. The recorder then corrects them. |
 | A peer follows within 20 s | The first 20 s of a peer that starts after the first publish |
