@@ -26,6 +26,9 @@ Faults include backups and the outages and stops of the final audit.
 
 A seed does not fix the schedule, because the threads share one generator.
 
+After the last fix, at 90ba7b6a and without the exemption for an own export, two more runs had no violation: seed 9461 without flags (291,209 checks),
+and seed 9520 with `--plain --sites --partial-export` (404,594).
+
 ## Earlier runs
 
 | Seed | Features | Result |
