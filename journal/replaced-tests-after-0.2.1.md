@@ -202,7 +202,7 @@ It wrote only the last row's changes, the restored waits of the rolling upgrade,
 | The fault schedules' `rotate-key` | With replicas it adds `--accept-roster` after that refusal, as the guide does. No schedule checks the refusal itself. |
 | `packaging/test/guest` | Every step remains, and `report` gained an assertion. The failures and `serve` now start from a fresh installation. **Was looser; restored** by 926254bb: the purge did not follow the upgrade from 0.1 with modernized sources. |
 | The recorder's R8, for a file that was in apt's cache before | As strict. Without `--plain` that cache is empty. With it, apt starts no method for the file, and the new rule about dpkg applies. |
-| The recorder's G2, for a cut-off peer whose own export is a mirror of the roster | **Looser, by a [known issue](../docs/reference/known-issues.md#an-outdated-release-file)** that has its own expected failure: during a rollout change, a stale release file there is a note, as it is without that change. A new rule requires every other peer without a network to refuse `InRelease`. |
+| The recorder's G2, for a cut-off peer whose own export is a mirror of the roster | **Was looser; restored** by 45ebe72c, which [fixed that bug](bugs/own-export-confirms-head.md). A new rule requires every peer without a network to refuse `InRelease`. |
 | The recorder's G2, for a mirror that is rolled back or an unreachable upstream | Only `--upstream` has these faults, so no earlier run loses a check. During a rollback the rule was skipped; it now requires that apt's lists do not go back. |
 | The recorder's P4, after a restore of the origin | It exempts the replaced content of mutable paths. The old rule was wrong: no index lists that content, and no path serves it. |
 | The recorder's rule that a publish succeeds | It exempts the refusal for disagreeing clocks, only if no majority has one offset. The old rule was wrong: that refusal is documented. |
