@@ -52,8 +52,8 @@ func rebuildOrigin(ctx context.Context, r *run, fault Fault) (revertFaultFunc, e
 				"--origin", "http://" + d.node().Address,
 			}
 			_, err := d.node().RunCommand(ctx, arguments...)
-			// swarm.toml lists no replicas, so the operator must confirm them after a theft.
-			if err != nil && r.schedule.RosterReplicaCount > 0 && strings.Contains(err.Error(), "--accept-roster") {
+			// swarm.toml lacks replicas and replaced trackers, so the operator must confirm them after a theft.
+			if err != nil && strings.Contains(err.Error(), "--accept-roster") {
 				_, err = d.node().RunCommand(ctx, append(arguments, "--accept-roster")...)
 			}
 			return err
