@@ -140,6 +140,7 @@ Codes such as B9 or R8, here and in the names of the recorder's rules, numbered 
 |---|---|---|
 | [expected-failures](expected-failures.md) | A test for each known issue; two tests that timed out | |
 | [replaced-tests-after-0.2.1](replaced-tests-after-0.2.1.md) | The check of every replaced test | |
+| [upgrade-checks](upgrade-checks.md) | Fault schedules, upgrades, old state and systemd before 0.3.0 | |
 | [independent-checks](independent-checks.md) | Attempts to break holds, fallback, replicas and guides | |
 | [recorded-features](recorded-features.md) | Recorded histories with plain packages, `serve` and sites; promises without a rule | |
 | [cost-of-0.2.1](cost-of-0.2.1.md) | What the fixes of 0.2.1 cost | |
