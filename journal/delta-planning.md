@@ -154,7 +154,7 @@ The planner still takes a silent source for a slow link.
 
 ## What a kernel's machine waits for
 
-In the last run on 100 machines, the 13 slowest all needed a kernel. Their cores were idle for the first 6 to 8 s, and the downlinks of eight of them for the last 3 to 6 s.
+In the last run on 100 machines, the 13 slowest all needed a kernel. Their cores were idle for the first 6 to 8 s, and the downlinks of most of them for the last 3 to 6 s.
 Traces of the plan, from 30 and 50 machines in namespaces with seed 11, showed five causes:
 
 1. The deltas of three parts were requested at once. The first was complete after 12 s, with the other two.
@@ -207,3 +207,71 @@ An idle link is never measured again. A probe of 1 MiB for each upgrade would co
 The question for separate machines: do the final planner's ratios to f16bded hold on seeds that nothing was tuned on? One host has the cores for 16 machines, and
 gives each six times its share of the servers. It needs 100 machines with 2 cores and 3 servers. Seeds 9501 to 9503 were fixed in advance. None of them has a kernel,
 which is the case that missed, so 9506 is added as the next seed that has one.
+
+[The results](../docs/internals/deltas.md#results) have one run of each case. The installation's p99 met its target on all four seeds, with 0.47 for the kernel's.
+The earlier 0.55 was on another seed, and the planner before the five changes did not run here, so **these runs do not show how much those changes gained**.
+
+| Seconds: the median machine's wait / the median limit of cores and downlink | 9502 | 9506 |
+|---|---|---|
+| Installation | 18.7 / 2.6 | 16.0 / 1.8 |
+| Download only | 36.5 / 16.4 | 27.2 / 8.8 |
+
+- **The installation's median missed with the kernel, 0.56.** Machines waited for data for 64% of the time, and one without lag took 35 s. The higher priority of a kernel's deltas
+  cost the median 7% in the pairs above, so it may be half of this miss. Nothing was tried against it.
+- The three slowest installations of that seed received about 60 to 70 MB in 40 s, half of what their downlinks carry, and used 37 to 48 CPU s.
+- **The download's median, 0.73 to 0.95, and its bytes, 29 to 35%.** The slowest machines compute for most of their wait and receive 40 to 90% of their bytes, from the uplinks on which the median machine waits.
+
+## Earlier figures
+
+These are from before the five changes, and were in the manual.
+
+### The storm
+
+With 100 machines, an installation's median wait is 0.32 of release 0.2.1's, and its p99 **0.55**. With `--download-only` they are **0.82** and 0.68.
+The targets are 0.5 and 0.5, 0.75 and 0.9, at most 25% of the package bytes, and no more server bytes. **Bold** figures miss them.
+The report also has each phase's times.
+
+Each row is one run, with prepared deltas unless stated. Release 0.2.1 delivers the same files to both clients.
+
+| Version, client | p50, s | p99, s | Received / package bytes | Servers, MB | CPU per peer, s | Peak memory, MB | Publish, s |
+|---|---|---|---|---|---|---|---|
+| *100 machines, seed 9453; whole files need 81 s* | | | | | | | |
+| 0.2.1, installation | 28.5 | 67.0 | 42% | 144 | 28.7 | 481 | 0.9 |
+| 0.2.1, download | 29.1 | 64.5 | 41% | 103 | 29.1 | 527 | 1.1 |
+| Installation | 9.3 | **36.2** | 20% | 50 | 6.9 | 250 | 1.2 |
+| Download | **23.6** | 44.4 | **30%** | 98 | 25.8 | 449 | 1.3 |
+| *16 machines, seed 9450* | | | | | | | |
+| 0.2.1, installation | 16.8 | 46.7 | 38% | 103 | 28.2 | 351 | 0.6 |
+| Installation | 5.8 | 17.5 | 13% | 22 | 3.8 | 196 | 0.8 |
+| Download | 12.2 | 35.0 | **29%** | 59 | 24.5 | 392 | 0.7 |
+| Installation, `--build-deltas` | **12.1** | **25.7** | 18% | 64 | 4.0 | 216 | 0.6 |
+
+The 100 machines were virtual ones with 2 cores of an AMD EPYC, of which network tunnels took up to 0.7; processors and tunnels vary between machines and runs.
+Their history has a kernel, whose compressed modules must be rebuilt exactly, and one rule of the planner was designed on that seed.
+The 16 ran on an idle AMD EPYC with 32 cores, with a seed that was not tuned on and has no kernel. Their p99 is the maximum.
+
+### One machine with idle mirrors
+
+`package-storm run --machines 1 --link-rate RATE --min-round-trip 20ms --max-round-trip 20ms` fetches 33 to 36 MB on 2 cores.
+The targets are 2 and 1.4 times the speed of `--stock-apt` at 100 and 300 Mbit/s, and at most 5% more time than with `--deltas off`.
+Each figure is one run, in seconds: on the idle host with seed 9451, and on a shared one with seed 9453 and in the last row.
+
+| Link, client | Seed | Reference | `auto` | Result |
+|---|---|---|---|---|
+| 100 Mbit/s, installation | 9451 | Stock apt: 3.73 | 1.81, 1.86 | 2.0 times as fast |
+| | 9453 | Stock apt: 3.13, 3.18 | 2.45, 2.60 | **1.25 times as fast** |
+| 300 Mbit/s, installation | 9451 | Stock apt: 1.83 | 1.73, 1.95 | **1.0 times as fast** |
+| | 9453 | Stock apt: 1.56, 1.62 | 1.16, 1.43 | **1.2 times as fast** |
+| 1 Gbit/s, installation | 9451 | `off`: 2.24, 2.29 | 1.08, 1.78 | Faster |
+| | 9453 | `off`: 0.98, 1.11 | 1.11, 1.21 | **11% slower** |
+| 1 Gbit/s, download | 9453 | `off`: 0.85, 1.07 | 0.96, 1.13 | **9% slower** |
+| | 9451 | `off`: 1.11 | 1.3 to 4.5 (5 runs) | **Up to 4 times as slow** |
+
+Seed 9451 starts 0.2 s after the publish, when the mirrors may still be synchronizing.
+
+These times end before dpkg. In a Debian 13 chroot on 2 cores, `dpkg -i` of 44 such packages with 32 MB took 18 to 23 s from published files and 18 to 22 s
+from plain ones, in three runs each on a busy, shared disk. Its user time was 2.6 to 2.9 s and 1.5 to 1.6 s.
+
+### Simulation
+
+With seed 41, all 5,000 upgrades finished, with a p50 of 13.6 s and a p99 of 38.0 s; the bound for whole files is 25.7 s. The servers sent 0.9 GB for a demand of 95 GB.
