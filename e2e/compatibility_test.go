@@ -44,6 +44,7 @@ func TestStateOfEveryReleaseOpensWhole(t *testing.T) {
 	for variableName, binary := range map[string]string{
 		"PKGSWARM_0_1_BINARY":          os.Getenv("PKGSWARM_0_1_BINARY"),
 		"PKGSWARM_0_2_BINARY":          os.Getenv("PKGSWARM_0_2_BINARY"),
+		"PKGSWARM_0_2_1_BINARY":        os.Getenv("PKGSWARM_0_2_1_BINARY"),
 		testbed.ReleasedBinaryVariable: *releasedBinary,
 	} {
 		t.Run(variableName, func(t *testing.T) {

@@ -1,13 +1,15 @@
 package e2e
 
 import (
+	"os"
 	"testing"
 
 	"pkgswarm/internal/testing/testbed"
 )
 
 func TestEachReleaseUsesTheDeltaFormatsThatItReads(t *testing.T) {
-	s := &deltaSwarm{swarm: startSwarmWithBinary(t, testbed.ReleasedBinaryVariable, *releasedBinary)}
+	const variableName = "PKGSWARM_0_2_1_BINARY" // It is the last release that writes format 1.
+	s := &deltaSwarm{swarm: startSwarmWithBinary(t, variableName, os.Getenv(variableName))}
 	s.Origin.Flags = append(s.Origin.Flags, "--delta-timeout=30m")
 	s.requireNoError(s.Origin.Restart(s.ctx))
 	s.publishVersion(0)

@@ -15,18 +15,21 @@ import (
 	"pkgswarm/internal/testing/testcheck"
 )
 
-const knownIssuesPath = "../docs/reference/known-issues.md"
-
 var (
 	linkedScriptPattern = regexp.MustCompile(`e2e/(scenarios/[\w/.-]+\.py)`)
 	// linkedTestPattern captures the name of a Go test and the path of its file.
-	linkedTestPattern = regexp.MustCompile("\\[`(Test\\w+)`\\]\\(\\.\\./\\.\\./([\\w/]+_test\\.go)\\)")
+	linkedTestPattern = regexp.MustCompile("\\[`(Test\\w+)`\\]\\(([\\w/]+_test\\.go)\\)")
 )
 
+// readKnownIssues returns the last section of the README.
 func readKnownIssues(t *testing.T) string {
-	page, err := os.ReadFile(knownIssuesPath)
+	page, err := os.ReadFile("../README.md")
 	testcheck.RequireNoError(t, err)
-	return string(page)
+	_, section, isFound := strings.Cut(string(page), "\n## Known issues\n")
+	if !isFound || strings.Contains(section, "\n## ") {
+		t.Fatal(`README.md: expected "Known issues" as the last section`)
+	}
+	return section
 }
 
 func TestKnownIssuesAndExpectedFailuresNameTheSameScripts(t *testing.T) {
@@ -37,14 +40,14 @@ func TestKnownIssuesAndExpectedFailuresNameTheSameScripts(t *testing.T) {
 	for _, match := range linkedScriptPattern.FindAllStringSubmatch(readKnownIssues(t), -1) {
 		linkedPaths = append(linkedPaths, match[1])
 		if !slices.Contains(scriptPaths, match[1]) {
-			t.Errorf("known-issues.md links %s, which does not exist", match[1])
+			t.Errorf("README.md links %s, which does not exist", match[1])
 		}
 	}
 	for _, path := range scriptPaths {
 		source, err := os.ReadFile(path)
 		testcheck.RequireNoError(t, err)
 		if isMarked, isLinked := markerPattern.Match(source), slices.Contains(linkedPaths, path); isMarked != isLinked {
-			t.Errorf("%s: has an expected failure: %t; is linked in known-issues.md: %t", path, isMarked, isLinked)
+			t.Errorf("%s: has an expected failure: %t; is linked in README.md: %t", path, isMarked, isLinked)
 		}
 	}
 }
@@ -99,7 +102,7 @@ func TestKnownIssuesAndExpectedFailuresNameTheSameGoTests(t *testing.T) {
 			}
 			for _, name := range listExpectedFailures(t, filepath.Join("..", path)) {
 				if !unmatchedLinks[path+": "+name] {
-					t.Errorf("%s: %s is an expected failure, but known-issues.md does not link it", path, name)
+					t.Errorf("%s: %s is an expected failure, but README.md does not link it", path, name)
 				}
 				delete(unmatchedLinks, path+": "+name)
 			}
@@ -107,6 +110,6 @@ func TestKnownIssuesAndExpectedFailuresNameTheSameGoTests(t *testing.T) {
 		}))
 	}
 	for link := range unmatchedLinks {
-		t.Errorf("known-issues.md links %s, which is not an expected failure", link)
+		t.Errorf("README.md links %s, which is not an expected failure", link)
 	}
 }

@@ -8,5 +8,5 @@
 - **Fix:** The rule no longer applies to a file that follows the schedule. The wait is 5.8 s, and servers send 106 MB instead of 22 (f16bded: 107).
 - **Cost:** Simulated means. `storm` with 150 peers, seeds 8610 to 8621: p99 23.1 → 23.0 s, and 81.5 → 82.9 server MB. `production-storm` with 80 peers,
   seeds 8601 to 8604: 50.8 → 50.5 s, and 329 → 330 MB. `production-day`, `production-installs` and `ephemeral-installs` did not change on three seeds each.
-- **Limit:** Such a file still has the longer floor of a common one, which is a [known issue](../../docs/reference/known-issues.md).
+- **Limit:** Such a file still has the longer floor of a common one, which is a [known issue](../../README.md#known-issues).
 - **Test:** `TestFileWithoutHolderAndWithManyDownloadersUsesIdleMirrors`.

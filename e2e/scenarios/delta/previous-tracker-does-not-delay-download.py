@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""An awaited download does not wait for a late delta's result that a tracker of the previous release never sends.
+"""An awaited download does not wait for a late delta's result that a tracker of release 0.2.1 never sends.
 
-Trigger: the trackers run the previous release, and the deltas of 6 packages are pending. A client requests 5 of them, one
+Trigger: the trackers run release 0.2.1, and the deltas of 6 packages are pending. A client requests 5 of them, one
 after the other. Expected: the fastest request ends before the peer's timeout of 0.5 s for the tracker's answer,
 and a prefetch of a sixth package ends within 60 s, which is half of its limit.
 The control has current trackers.
@@ -20,7 +20,7 @@ ANSWER_TIMEOUT_S = 0.5
 
 
 def check_promise():
-    with start_cluster(binary_path=None if IS_CONTROL else os.environ["PKGSWARM_RELEASED_BINARY"]) as cluster:
+    with start_cluster(binary_path=None if IS_CONTROL else os.environ["PKGSWARM_0_2_1_BINARY"]) as cluster:
         cluster.origin.stop_process()
         cluster.origin.binary_path = cluster.binary_path = cluster.tested_binary_path
         cluster.origin.start_process()

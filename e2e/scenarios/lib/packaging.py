@@ -22,7 +22,7 @@ class Release(NamedTuple):
 
 
 CURRENT_BUILD = Release("9.0.0", "PKGSWARM_BINARY", "")
-PREVIOUS_RELEASE = Release("0.3.0", "PKGSWARM_RELEASED_BINARY", "f16bded")
+PREVIOUS_RELEASE = Release("0.3.0", "PKGSWARM_RELEASED_BINARY", "30708f76")
 RELEASE_0_1 = Release("0.1.0", "PKGSWARM_0_1_BINARY", "b9e6a2a")
 
 

@@ -6,7 +6,7 @@ killed, and starts with this release. The peers start first, without any server.
 Expected: the peers serve their live and retired files and refuse the withdrawn one. The roster and the piece numbers are
 unchanged, and the replica and the export get every file. The control uses this release from the start.
 """
-# variants: --0.1 --0.2
+# variants: --0.1 --0.2 --0.2.1
 from lib import IS_CONTROL
 
 import os
@@ -18,7 +18,8 @@ from lib.disk import read_if_present
 from lib.network import allocate_address
 from lib.replica import list_unserved_paths
 
-VARIABLE_NAME = "PKGSWARM_0_1_BINARY" if "--0.1" in sys.argv else "PKGSWARM_0_2_BINARY" if "--0.2" in sys.argv else "PKGSWARM_RELEASED_BINARY"
+VARIABLE_NAMES = {"--0.1": "PKGSWARM_0_1_BINARY", "--0.2": "PKGSWARM_0_2_BINARY", "--0.2.1": "PKGSWARM_0_2_1_BINARY"}
+VARIABLE_NAME = next((name for flag, name in VARIABLE_NAMES.items() if flag in sys.argv), "PKGSWARM_RELEASED_BINARY")
 WITHDRAWN_PATH = "pool/harmful_1_all.deb"
 
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A peer of the previous release keeps retired packages for 32 generations.
 
-Trigger: while an exporting f16bded peer is stopped, the servers are upgraded from f16bded together. The operator runs
+Trigger: while an exporting peer of that release is stopped, the servers are upgraded from it together. The operator runs
 "chown -R" on the origin's state directory before it starts again. Nothing is restored or lost.
 Expected: one generation after its retirement, the export of the returned peer still has a package.
 The control omits the chown.

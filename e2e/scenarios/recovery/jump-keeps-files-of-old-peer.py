@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A peer of the previous release keeps retired packages for 32 generations.
 
-Trigger: while an exporting f16bded peer is stopped, the only voter loses its disk and the origin restarts and publishes.
+Trigger: while an exporting peer of that release is stopped, the only voter loses its disk and the origin restarts and publishes.
 Expected: one generation after its retirement, the export of the returned peer still has a package.
 The control keeps the voter's disk.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A repeated epoch repeats no generation, even while a peer of f16bded is connected.
+"""A repeated epoch repeats no generation, even while a peer of the previous release is connected.
 
 Trigger: the origin and the trackers are restored from backups that precede a "rotate-key --stolen" of the same day. They
 publish, so the voters no longer count as restored, and the operator then repeats the rotation.

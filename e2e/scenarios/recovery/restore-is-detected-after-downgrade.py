@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """After a joint restore, a lost head does not replace the archive that a later publish acknowledged.
 
-Trigger: the servers are upgraded from 4d16dda and backed up. The origin is downgraded to f16bded and publishes. "cp -a" then restores
+Trigger: the servers are upgraded from 4d16dda and backed up. The origin is downgraded to the previous release and publishes. "cp -a" then restores
 the backups over the existing files, while the only peer is stopped. The current release publishes a new archive, and the
 peer returns with later generations.
 Expected: a new peer serves the archive of the last acknowledged publish. The control omits the downgrade.

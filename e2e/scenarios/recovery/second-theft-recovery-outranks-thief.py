@@ -3,7 +3,7 @@
 
 Trigger: after a recovery from a theft, the new key is stolen too. The thief publishes with clocks that are 40 years
 ahead, only to a peer and to copies of the servers. The operator repeats "rotate-key --offline --stolen".
-Expected: the peer advances to the recovery's generation and refuses the forged package. With --released, it runs f16bded.
+Expected: the peer advances to the recovery's generation and refuses the forged package. With --released, it runs the previous release.
 With --online, the second rotation omits --offline.
 With --lost-recoveries, a joint restore then loses both recoveries, and the peer advances to the next one too.
 With --lost-record, the root key's record is lost as well, so that one has a lower epoch. The peer keeps its generation,

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Nodes of the previous release interoperate, and keep retired packages for 32 generations.
 
-Trigger: a f16bded swarm with one voter is upgraded in the documented order: the tracker, then the origin. Its exporting peer is not upgraded yet.
+Trigger: a swarm of that release with one voter is upgraded in the documented order: the tracker, then the origin. Its exporting peer is not upgraded yet.
 With --outage, three upgraded voters and the origin restart together instead.
 Expected: two generations after its retirement, the export still has a package. The control restarts the servers without the upgrade.
 """

@@ -18,7 +18,7 @@ PACKAGES, PATHS = [(name, "1", 5000) for name in NAMES], [f"pool/{name}_1_all.de
 
 def check_promise():
     with create_cluster() as cluster:
-        released_path = os.environ["PKGSWARM_RELEASED_BINARY"]
+        released_path = os.environ["PKGSWARM_0_2_1_BINARY"]
         if not IS_CONTROL:
             cluster.binary_path = released_path
         cluster.start_servers(has_mirror=False)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Replicas start once all voters support them, and peers of the previous release ignore them.
+"""Replicas start once all voters support them, and peers of release 0.2.1 ignore them.
 
-Trigger: a replica is added while one voter runs the previous release, and again after its upgrade.
-Expected: the first attempt names that voter. After the second, a peer of the previous release follows a publish.
+Trigger: a replica is added while one voter runs release 0.2.1, and again after its upgrade.
+Expected: the first attempt names that voter. After the second, a peer of release 0.2.1 follows a publish.
 """
 
 import os
@@ -17,7 +17,7 @@ def check_promise():
     with create_cluster() as cluster:
         cluster.initialize_swarm(has_mirror=False)
         voter, key_path = cluster.trackers[0], cluster.directory / "replica.key"
-        voter.binary_path = os.environ["PKGSWARM_RELEASED_BINARY"]
+        voter.binary_path = os.environ["PKGSWARM_0_2_1_BINARY"]
         cluster.start_servers()
         peer = cluster.start_peer(binary_path=voter.binary_path)
         publish_version(cluster, 1)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""`report --package` counts the online machines that store each version, also beside nodes of the previous release.
+"""`report --package` counts the online machines that store each version, also beside nodes of release 0.2.1.
 
-Trigger: holders have --sharing off or the previous release, one is stopped, and an exporting mirror has every file.
+Trigger: holders have --sharing off or release 0.2.1, one is stopped, and an exporting mirror has every file.
 With --released-tracker, one of the trackers has that release too, and a holder may be connected to it.
 Expected: each running machine at a current tracker counts, and a warning names the others. The control has only ordinary holders.
 """
@@ -15,7 +15,7 @@ from lib.check import run_check, wait_until
 from lib.cluster import create_cluster
 from lib.report import get_report
 
-RELEASED_BINARY = None if IS_CONTROL else os.environ["PKGSWARM_RELEASED_BINARY"]
+RELEASED_BINARY = None if IS_CONTROL else os.environ["PKGSWARM_0_2_1_BINARY"]
 
 
 def check_promise():
