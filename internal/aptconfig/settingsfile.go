@@ -59,7 +59,7 @@ func (s System) formatSettings(programPath string, archives []Settings) (string,
 	}
 	addSetting("APT::Update::Pre-Invoke::", formatHook(updateHookName)+" before")
 	addSetting("APT::Update::Post-Invoke::", formatHook(updateHookName)+" after")
-	addSetting("DPkg::Pre-Install-Pkgs::", hookFirstWord+" && "+formatHook(installHookName))
+	addSetting("DPkg::Pre-Install-Pkgs::", hookFirstWord+" && "+formatHook(installHookName)+" $PPID")
 	addSetting("DPkg::Tools::Options::"+hookFirstWord+"::Version", 2)
 	addSetting("DPkg::Post-Invoke::", formatHook(cleanupHookName))
 	for _, setting := range plainListSettings {

@@ -1,19 +1,91 @@
 #!/bin/sh
 # Written by "pkgswarm apt enable". Fails if one of the packages that apt is about to install is withdrawn,
 # or if apt's lists violate a hold. It also sees the packages that no method has handled, such as those in apt's cache.
-# On a terminal it prints what peers and deltas have saved.
-[ -x '@PROGRAM@' ] || exec cat >/dev/null
-input=$(cat)
-case $input in
-'VERSION 2'*) paths=$(printf '%s\n' "$input" | LC_ALL=C sed -n '1,/^$/d; s,^\([^ ]* \)\{4\}/,/,p') || exit ;;
-*) paths=$input ;;
-esac
-[ -n "$paths" ] || exit 0
+# On a terminal it prints what peers and deltas have saved. Its argument is the process ID of apt's frontend.
+
+# read_input copies standard input to its end. nala's pipe is non-blocking, so cat fails whenever that is empty.
+read_input() {
+	failure_count=0
+	until cat 2>/dev/null; do
+		[ $((failure_count += 1)) -lt 1000 ] && sleep 0.02 || return
+	done
+}
+
+input=$(read_input) || {
+	echo 'pkgswarm: cannot read the list of packages from standard input' >&2
+	exit 1
+}
+[ -x '@PROGRAM@' ] || exit 0
+frontend_id=$1
 # shellcheck source-path=SCRIPTDIR source=functions.sh
 . '@SCRIPT_DIRECTORY@/functions'
 
+read_cache_settings() {
+	[ -n "$archives_directory" ] ||
+		eval "$(apt-config shell archives_directory Dir::Cache::archives/d native_architecture APT::Architecture)"
+	[ -n "$archives_directory" ]
+}
+
+# print_cached_paths NAME VERSION prints the paths that apt's cache may have for a package.
+print_cached_paths() {
+	read_cache_settings || return
+	case $1 in
+	*:*) architectures=${1#*:} ;;
+	*) architectures="${native_architecture:?} all" ;;
+	esac
+	case $2 in
+	*:*) set -- "$1" "${2%%:*}%3a${2#*:}" ;;
+	esac
+	for architecture in $architectures; do
+		printf '%s\n' "$archives_directory${1%%:*}_$2_$architecture.deb"
+	done
+}
+
+# print_action_paths reads the actions of the hook protocol. nala names no path for a downgrade or a reinstallation.
+print_action_paths() {
+	while read -r name _ _ version action; do
+		case $action in
+		/*) printf '%s\n' "$action" ;;
+		'' | '**REMOVE**' | '**CONFIGURE**') ;;
+		*) print_cached_paths "$name" "$version" || return ;;
+		esac
+	done
+}
+
+# print_argument_paths prints the packages among the frontend's arguments, which nala passes to dpkg but to no hook.
+# It downloads a URL, which may end with a colon and a hash, to apt's cache.
+print_argument_paths() {
+	[ -r "/proc/$frontend_id/cmdline" ] && [ -n "$frontend_id" ] || return 0
+	arguments=$(tr '\0' '\n' <"/proc/$frontend_id/cmdline") || return
+	printf '%s\n' "$arguments" | while IFS= read -r path; do
+		case $path in
+		http://* | https://*)
+			read_cache_settings || exit
+			path=${path##*/} path=$archives_directory${path%%:*}
+			;;
+		esac
+		if [ -f "$path" ] && head -c 21 <"$path" | grep -qx debian-binary; then
+			printf '%s\n' "$path"
+		fi
+	done
+}
+
+archives_directory='' paths=$input
+case $input in
+'VERSION 2'*)
+	actions=$(printf '%s\n' "$input" | LC_ALL=C sed '1,/^$/d') &&
+		paths=$(printf '%s\n' "$actions" | print_action_paths) || exit
+	;;
+esac
+case $input in
+*"${newline}Binary=apt$newline"* | *"${newline}Binary=apt-get$newline"*) ;;
+*) paths=$(printf '%s\n' "$paths" && print_argument_paths) || exit ;;
+esac
+[ -n "$paths" ] || exit 0
+
 run_program() { printf '%s\n' "$input" | '@PROGRAM@' apt "$1"; }
 
+renew_copies
 if is_on_hold; then
 	can_start_program || print_limit_error
 	run_program check-lists || exit
@@ -31,9 +103,13 @@ fi
 printf '%s\n' "$paths" | {
 	exit_code=0
 	while IFS= read -r path; do
-		hash=$(sha256sum <"$path") || continue
+		[ -e "$path" ] || continue # apt's methods check a file that nala has not downloaded.
+		hash=$(sha256sum <"$path") || exit
 		# The record of a plain package has the hash of its published file.
 		published_hash=$(grep -sxE -m 1 '[0-9a-f]{64}' "${path%/*}/partial/${path##*/}@RECORD_SUFFIX@")
+		case $path in
+		*/partial/*.plain.deb) published_hash=${path%.plain.deb} published_hash=${published_hash##*.} ;;
+		esac
 		find_withdrawal "${hash%% *}" "$withdrawals" || find_withdrawal "${published_hash:-${hash%% *}}" "$withdrawals" || continue
 		printf 'pkgswarm: %s: %s\n' "$path" "$refusal" >&2
 		exit_code=1

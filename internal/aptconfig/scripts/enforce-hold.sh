@@ -14,8 +14,6 @@ run_program() {
 	} | '@PROGRAM@' apt "$1"
 }
 
-if [ "$1" = before ] && for_each_archive is_record_a_copy && can_start_program; then
-	run_program copy-overrides 2>/dev/null # The earlier copy applies if /etc is read-only.
-fi
+[ "$1" != before ] || renew_copies
 is_on_hold && can_start_program || exit 0
 run_program remove-later-lists || [ "$1" = before ]

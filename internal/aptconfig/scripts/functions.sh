@@ -50,6 +50,13 @@ fork_error="pkgswarm: too few free processes to check for withdrawals; raise 'ul
 
 print_limit_error() { printf '%s\n' "$limit_error" >&2; }
 
+# renew_copies updates the record of each archive whose state directory is not visible. The caller defines run_program.
+renew_copies() {
+	if for_each_archive is_record_a_copy && can_start_program; then
+		run_program copy-overrides 2>/dev/null # The earlier copy applies if /etc is read-only.
+	fi
+}
+
 print_saved_withdrawals() { for_each_archive print_withdrawn_list; }
 
 # create_output_directory prints the path of a new directory with room for the largest list of withdrawn hashes.
@@ -67,8 +74,8 @@ create_output_directory() {
 # Each URL has its own apt-helper, because that has one queue for all ports of a host, which a hung server blocks.
 download_list() {
 	export LC_ALL=C PKGSWARM_USE_STOCK_METHOD=1
-	# shellcheck disable=SC2086 # Each line is one option.
-	exec timeout 4 /usr/lib/apt/apt-helper $options --option=Acquire::Retries=0 --option=Acquire::http::No-Cache=true \
+	exec timeout 4 /usr/lib/apt/apt-helper --config-file="$temporary_directory/apt.conf" \
+		--option=Acquire::Retries=0 --option=Acquire::http::No-Cache=true \
 		download-file "$url" "$output_directory/$list_count" </dev/null 2>&1
 }
 
@@ -90,22 +97,32 @@ has_fork_error() {
 	return 1
 }
 
+# format_settings converts the lines NAME=VALUE that affect a download to apt.conf. They are percent-encoded, except for
+# the characters of that syntax. apt decodes a word without quotes.
+format_settings() {
+	LC_ALL=C sed -nE '/=$/d; /^(Acquire::|APT::Sandbox::|Dir=|Dir::Etc)/!d
+		s/"/%22/g; s/#/%23/g; s,/,%2f,g; s/;/%3b/g; s/\[/%5b/g; s/[{]/%7b/g; s/[}]/%7d/g; s/=/ /; s/$/;/p'
+}
+
 # fetch_withdrawals SETTINGS prints the hashes that the servers list, for a machine on which pkgswarm cannot start.
 # They are not signed, so they may only refuse a file. SETTINGS has a line NAME=VALUE for each setting of apt.
 # It ends the calling subshell, with an error if the limit on processes has prevented a request.
 fetch_withdrawals() {
-	options=$(printf '%s\n' "$1" | sed -nE '/%|=$/d; s/^(Acquire::|APT::Sandbox::|Dir=|Dir::Etc)/--option=&/p') || exit
-	output_directory=$(create_output_directory) || exit $(($? != 1)) # A failed fork has another exit code than 1.
-	trap 'rm -rf "$output_directory"' EXIT
+	settings_text=$(printf '%s\n' "$1" | format_settings) || exit
+	temporary_directory=$(create_output_directory) || exit $(($? != 1)) # A failed fork has another exit code than 1.
+	trap 'rm -rf "$temporary_directory"' EXIT
+	# The settings may have a proxy's password, which every user could read in a command line.
+	umask 077
+	printf '%s\n' "$settings_text" >"$temporary_directory/apt.conf"
+	output_directory=$temporary_directory/lists
+	mkdir "$output_directory" && chmod 711 "$temporary_directory" || exit
 	chown _apt "$output_directory"
-	IFS=$newline list_count=0 list_command=start_download
-	set -f
+	list_count=0 list_command=start_download
 	messages=$(exec 2>&1 && export LC_ALL=C && trap wait EXIT && for_each_archive for_each_missing_list)
 	if has_fork_error; then
 		messages='' list_command=retry_download
 		for_each_archive for_each_missing_list
 	fi
-	set +f
 	for path in "$output_directory"/*; do
 		head -c 1000000 "$path" | grep -xE '[0-9a-f]{64}'
 	done
