@@ -149,8 +149,7 @@ func isCorrupt(d *download, done child.Message) bool {
 // isLaterVersion reports whether candidate has a later Date than other, and nothing shows that it belongs to another
 // suite or archive.
 func isLaterVersion(candidate, other debian.ReleaseIdentity) bool {
-	isAnonymous := candidate.Origin+candidate.Label+other.Origin+other.Label == "" && len(other.SignerIDs) == 0
-	return candidate.Date.After(other.Date) && (isAnonymous || candidate.IsSameSuite(other))
+	return candidate.IsLaterVersionOf(other)
 }
 
 // readMirrorRelease describes the release file that result reports. It returns zero without one.

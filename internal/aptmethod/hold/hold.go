@@ -53,7 +53,8 @@ func (h Hold) FindRefusal(acquire child.Message, contentPath string, isPeerOnHol
 		return nil
 	}
 	if !h.isInArchive(acquire) && !h.isInLaterSuite(uri) {
-		if contentPath == "" || !h.isLaterRelease(contentPath) {
+		// A redirect can change the name in uri, but not that in outputPath.
+		if contentPath == "" || parseSuitePrefix(outputPath) == "" || !h.isLaterRelease(contentPath) {
 			return nil
 		}
 		h.laterSuiteURIs.Store(strings.TrimSuffix(uri, path.Base(uri)), nil)
@@ -99,31 +100,47 @@ func (h Hold) isInLaterSuite(uri string) bool {
 }
 
 // isLaterRelease reports whether the file at releasePath is a version of a held suite that is not the held one,
-// and not dated before it. It accepts what it cannot parse, which apt rejects.
+// and not dated before it. A file that cannot be identified counts as later, because apt may accept it.
 func (h Hold) isLaterRelease(releasePath string) bool {
 	file, err := os.Open(releasePath)
 	if err != nil {
-		return false
+		return false // After "not modified", there is no new file.
 	}
 	defer file.Close()
 	release, err := debian.ReadReleaseIdentity(file)
-	return err == nil && isLaterThanHeld(release, h.overrides.HeldReleases)
+	return err != nil || isLaterThanHeld(release, h.overrides.HeldReleases)
 }
 
+// isLaterThanHeld matches release by its Suite, or by its Codename if no held suite has that Suite.
 func isLaterThanHeld(release debian.ReleaseIdentity, heldReleases []debian.ReleaseIdentity) bool {
-	var isHeldSuite bool
-	// Repositories in subdirectories of the archive can share one identity, so the latest Date decides.
-	var heldDate time.Time
+	var suiteDates, codenameDates []time.Time
 	for _, held := range heldReleases {
-		if held.TextHash == release.TextHash {
+		switch {
+		case held.TextHash == release.TextHash:
 			return false
-		}
-		if held.IsSameSuite(release) {
-			isHeldSuite = true
-			if held.Date.After(heldDate) {
-				heldDate = held.Date
-			}
+		case !held.MayShareArchive(release):
+		case held.Suite == release.Suite && (held.Suite != "" || held.Codename == release.Codename):
+			suiteDates = append(suiteDates, held.Date)
+		case held.Codename == release.Codename && held.Codename != "" && !(isPocket(held) && isPocket(release)):
+			codenameDates = append(codenameDates, held.Date)
 		}
 	}
-	return isHeldSuite && (release.Date.IsZero() || !release.Date.Before(heldDate))
+	var heldDate time.Time
+	switch {
+	case len(suiteDates) > 0:
+		// Repositories in subdirectories of the archive can share one identity, so the latest Date decides.
+		heldDate = slices.MaxFunc(suiteDates, time.Time.Compare)
+	case len(codenameDates) > 0:
+		// Any of them may have got the new Suite.
+		heldDate = slices.MinFunc(codenameDates, time.Time.Compare)
+	default:
+		return false
+	}
+	return release.Date.IsZero() || !release.Date.Before(heldDate)
+}
+
+// isPocket reports whether the Suite of release derives from its Codename, as "noble" and "noble-security" do.
+// One such suite never becomes another, as "stable" becomes "oldstable".
+func isPocket(release debian.ReleaseIdentity) bool {
+	return strings.HasPrefix(release.Suite+"-", release.Codename+"-")
 }

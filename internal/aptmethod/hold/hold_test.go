@@ -52,6 +52,38 @@ func TestOnlyALaterVersionOfAHeldSuiteViolatesTheHold(t *testing.T) {
 	}
 }
 
+func TestSuitesWithOneCodenameAreComparedSeparately(t *testing.T) {
+	parse := func(suite string, day int) debian.ReleaseIdentity {
+		return parseRelease(t, formatRelease("Codename: one\nSuite: "+suite, day), "1")
+	}
+	held := []debian.ReleaseIdentity{parse("one", 3), parse("one-updates", 7)}
+	for _, test := range []struct {
+		suite    string
+		day      int
+		expected bool
+	}{
+		{"one", 5, true}, {"one", 2, false}, {"one-updates", 5, false}, {"one-updates", 8, true},
+		{"one-security", 8, false}, {"oldstable", 5, true}, {"oldstable", 2, false},
+	} {
+		if actual := isLaterThanHeld(parse(test.suite, test.day), held); actual != test.expected {
+			t.Errorf("%s of day %d: expected %t, actual %t", test.suite, test.day, test.expected, actual)
+		}
+	}
+}
+
+func TestReleaseThatCannotBeIdentifiedIsLater(t *testing.T) {
+	hold := Hold{overrides: aptprotocol.Overrides{
+		HeldReleases: []debian.ReleaseIdentity{parseRelease(t, formatRelease("Suite: s\nVersion: 1", 5), "1")},
+	}}
+	releasePath := filepath.Join(t.TempDir(), "Release")
+	for _, fields := range []string{"Suite: s", "Suite: s\x00", "Suite: s\rVersion: 2", "Suite: other\nno colon"} {
+		testcheck.RequireNoError(t, os.WriteFile(releasePath, []byte(formatRelease(fields, 6)), 0o644))
+		if !hold.isLaterRelease(releasePath) {
+			t.Errorf("unsigned release with %q: expected a later one", fields)
+		}
+	}
+}
+
 func TestRemoveLaterListsKeepsTheListsOfOtherSuites(t *testing.T) {
 	const fields = "Origin: A\nSuite: s"
 	hold := Hold{overrides: aptprotocol.Overrides{

@@ -67,13 +67,15 @@ type ReleaseHeader struct {
 }
 
 // ReadReleaseHeader parses the first [ReleaseHeaderSize] bytes of a Release or
-// InRelease file. It returns only the errors of content.
+// InRelease file, without the unsigned lines of its armor. It returns only the errors of content.
 func ReadReleaseHeader(content io.Reader) (ReleaseHeader, error) {
 	prefix, err := io.ReadAll(io.LimitReader(content, ReleaseHeaderSize))
 	var header ReleaseHeader
-	for line := range bytes.Lines(prefix[:bytes.LastIndexByte(prefix, '\n')+1]) {
-		name, value, _ := bytes.Cut(line, []byte(":"))
-		switch value := string(bytes.TrimSpace(value)); string(name) {
+	for _, line := range skipArmorHeader(prefix[:bytes.LastIndexByte(prefix, '\n')+1]) {
+		name, value, _ := strings.Cut(line, ":")
+		switch value := strings.TrimSpace(value); name {
+		case signatureStart:
+			return header, err
 		case "Date":
 			header.Date, _ = parseDate(value)
 		case "NotAutomatic":

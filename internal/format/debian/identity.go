@@ -5,20 +5,19 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"time"
-
-	"github.com/ProtonMail/go-crypto/openpgp/armor"
-	"github.com/ProtonMail/go-crypto/openpgp/packet"
 )
 
 // ReleaseIdentity identifies a suite and one version of it, independently of its URL.
+// A valid signature of the file covers every field.
 type ReleaseIdentity struct {
 	Origin   string `json:"origin,omitempty"`
 	Label    string `json:"label,omitempty"`
 	Suite    string `json:"suite,omitempty"`
 	Codename string `json:"codename,omitempty"`
-	// SignerIDs has the unverified key ID of each inline signature. It is empty for a Release file.
+	// SignerIDs has the key ID of each inline signature. It is empty if the signers are unknown, as for a Release file.
 	SignerIDs []string `json:"signer_ids,omitempty"`
 	// Date is zero if the field is absent or malformed.
 	Date time.Time `json:"date,omitzero"`
@@ -26,15 +25,18 @@ type ReleaseIdentity struct {
 	TextHash string `json:"text_hash"`
 }
 
+// malleablePattern matches the characters that can enter a signed text without invalidating its signature, and that
+// change the fields which apt reads: gpgv ignores NUL at the end of a line, and sqv takes a carriage return for one.
+var malleablePattern = regexp.MustCompile(`\x00|\r[^\n]`)
+
 // ReadReleaseIdentity parses a Release or InRelease file. It does not verify the signature.
 func ReadReleaseIdentity(content io.Reader) (identity ReleaseIdentity, err error) {
-	text, err := io.ReadAll(io.LimitReader(content, MaxReleaseSize))
-	if err != nil {
-		return identity, fmt.Errorf("read Release file: %w", err)
-	}
-	text, signature, err := SplitClearsigned(text)
+	text, signature, err := readSignedText(content)
 	if err != nil {
 		return identity, err
+	}
+	if bytes.ContainsAny(text, "\x00\r") && malleablePattern.Match(text) {
+		return identity, fmt.Errorf("%w: a line contains NUL or a carriage return", ErrMalformed)
 	}
 	fieldNames := []string{"Origin", "Label", "Suite", "Codename", "Date"}
 	err = scanParagraphs(bytes.NewReader(text), fieldNames, func(values [][]byte) error {
@@ -51,34 +53,20 @@ func ReadReleaseIdentity(content io.Reader) (identity ReleaseIdentity, err error
 	return identity, err
 }
 
-// listSignerIDs returns the key IDs in armoredSignature, up to its first malformed packet.
-func listSignerIDs(armoredSignature []byte) (signerIDs []string) {
-	block, err := armor.Decode(bytes.NewReader(armoredSignature))
-	if err != nil {
-		return nil
-	}
-	for packets := packet.NewReader(block.Body); ; {
-		next, err := packets.Next()
-		if err != nil {
-			return signerIDs
-		}
-		if signature, isSignature := next.(*packet.Signature); isSignature && signature.IssuerKeyId != nil {
-			signerIDs = append(signerIDs, fmt.Sprintf("%016X", *signature.IssuerKeyId))
-		}
-	}
+// MayShareArchive reports whether nothing shows that i and other belong to different archives: Origin and Label are
+// equal, and they have a signer in common if the signers of both are known.
+func (i ReleaseIdentity) MayShareArchive(other ReleaseIdentity) bool {
+	return i.Origin == other.Origin && i.Label == other.Label && (len(i.SignerIDs) == 0 || len(other.SignerIDs) == 0 ||
+		slices.ContainsFunc(i.SignerIDs, func(id string) bool { return slices.Contains(other.SignerIDs, id) }))
 }
 
-// IsSameSuite reports whether i and other are versions of one suite. Origin and Label must be equal, and so must
-// Suite or Codename, because a new stable release changes only one of them. Two files with inline signatures must
-// share a signer. Otherwise they need an Origin or a Label, because unrelated repositories omit both.
+// IsSameSuite reports whether i and other may share an archive, and have the same Suite and the same Codename.
+// One of these is not enough, because several suites can share a Codename.
 func (i ReleaseIdentity) IsSameSuite(other ReleaseIdentity) bool {
-	hasSameName := i.Suite != "" && i.Suite == other.Suite || i.Codename != "" && i.Codename == other.Codename ||
-		i.Suite+i.Codename+other.Suite+other.Codename == ""
-	if !hasSameName || i.Origin != other.Origin || i.Label != other.Label {
-		return false
-	}
-	if len(i.SignerIDs) == 0 || len(other.SignerIDs) == 0 {
-		return i.Origin != "" || i.Label != ""
-	}
-	return slices.ContainsFunc(i.SignerIDs, func(id string) bool { return slices.Contains(other.SignerIDs, id) })
+	return i.MayShareArchive(other) && i.Suite == other.Suite && i.Codename == other.Codename
+}
+
+// IsLaterVersionOf reports whether i is the same suite as other, with a later Date.
+func (i ReleaseIdentity) IsLaterVersionOf(other ReleaseIdentity) bool {
+	return i.IsSameSuite(other) && i.Date.After(other.Date)
 }

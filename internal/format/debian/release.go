@@ -31,16 +31,22 @@ type Release struct {
 	Files []File
 }
 
-// ReadRelease parses a Release or InRelease file. It does not verify the signature.
-func ReadRelease(content io.Reader) (*Release, error) {
-	text, err := io.ReadAll(io.LimitReader(content, MaxReleaseSize+1))
+// readSignedText returns the result of [SplitClearsigned] for a Release or InRelease file.
+func readSignedText(content io.Reader) (text, signature []byte, err error) {
+	text, err = io.ReadAll(io.LimitReader(content, MaxReleaseSize+1))
 	if err != nil {
-		return nil, fmt.Errorf("read Release file: %w", err)
+		return nil, nil, fmt.Errorf("read Release file: %w", err)
 	}
 	if len(text) > MaxReleaseSize {
-		return nil, fmt.Errorf("%w: size exceeds %d bytes", ErrMalformed, MaxReleaseSize)
+		return nil, nil, fmt.Errorf("%w: size exceeds %d bytes", ErrMalformed, MaxReleaseSize)
 	}
-	if text, _, err = SplitClearsigned(text); err != nil {
+	return SplitClearsigned(text)
+}
+
+// ReadRelease parses a Release or InRelease file. It does not verify the signature.
+func ReadRelease(content io.Reader) (*Release, error) {
+	text, _, err := readSignedText(content)
+	if err != nil {
 		return nil, err
 	}
 	var release *Release
@@ -112,24 +118,4 @@ func (*Release) ListByHashPaths(file File) []string {
 		paths = append(paths, path.Join(path.Dir(file.Path), "by-hash/SHA512", file.SHA512))
 	}
 	return paths
-}
-
-// SplitClearsigned returns the signed message and the armored signature of a clearsigned
-// file (RFC 9580, section 7). For any other file it returns text and no signature.
-func SplitClearsigned(text []byte) (message, signature []byte, err error) {
-	const signatureStart = "-----BEGIN PGP SIGNATURE-----"
-	if !bytes.HasPrefix(text, []byte("-----BEGIN PGP SIGNED MESSAGE-----")) {
-		return text, nil, nil
-	}
-	var trimmed []byte
-	for line := range bytes.Lines(text) {
-		trimmed = append(append(trimmed, bytes.TrimRight(line, " \t\r\n")...), '\n')
-	}
-	_, body, _ := bytes.Cut(trimmed, []byte("\n\n"))
-	message, signature, _ = bytes.Cut(body, []byte("\n"+signatureStart))
-	if !bytes.Contains(signature, []byte("-----END PGP SIGNATURE-----")) {
-		return nil, nil, fmt.Errorf("%w: the signed message is truncated", ErrMalformed)
-	}
-	message = bytes.ReplaceAll(bytes.TrimPrefix(message, []byte("- ")), []byte("\n- "), []byte("\n"))
-	return message, append([]byte(signatureStart), signature...), nil
 }
