@@ -9,7 +9,7 @@ import (
 // layers lists the directories directly below internal/, lowest layer first, as
 // docs/internals/architecture.md does. Directories of one layer must not import each other.
 var layers = []string{
-	"concurrency durable",
+	"concurrency durable foreignfile",
 	"aptconfig",
 	"daemon",
 	"format",
