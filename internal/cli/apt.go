@@ -146,7 +146,7 @@ func selectArchiveURLs(
 	isEnabled := len(state.ArchiveURLs) > 0
 	if len(archiveURLs) == 0 {
 		if swarm, err = loadSwarm(); err == nil {
-			archiveURLs = slices.Concat(swarm.Roster.Mirrors, []string{swarm.Roster.OriginURL})
+			archiveURLs = index.SelectValidURLs(slices.Concat(swarm.Roster.Mirrors, []string{swarm.Roster.OriginURL}))
 		} else if !isEnabled {
 			return nil, nil, err
 		}

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -92,7 +93,7 @@ func Init(config InitConfig) (*index.Swarm, error) {
 		roster.Replicas = append(roster.Replicas,
 			index.Replica{Address: address, PublicKey: index.DerivePublicKey(key), URL: config.ReplicaURLs[address]})
 	}
-	if err := roster.Validate(); err != nil {
+	if err := cmp.Or(roster.Validate(), roster.ValidateAddedURLs(index.Roster{})); err != nil {
 		return nil, err
 	}
 	if err := durable.MkdirAll(directory, 0o755); err != nil {

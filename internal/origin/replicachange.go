@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,7 +57,7 @@ func (c ReplicaChange) applyTo(roster index.Roster) (index.Roster, error) {
 		}
 	}
 	next.RecordChanges(roster, time.Now(), index.ReplicasSetting)
-	return next, rostersigner.ValidateRoster(next, len(roster.Withdrawn))
+	return next, cmp.Or(rostersigner.ValidateRoster(next, len(roster.Withdrawn)), next.ValidateAddedURLs(roster))
 }
 
 // changeReplicas signs a roster with other replicas, once a majority of them and the origin is complete.

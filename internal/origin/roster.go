@@ -128,6 +128,9 @@ func (o *origin) editRoster(ctx context.Context, change RosterChange) (result Ro
 	if err := rostersigner.ValidateRoster(result.Roster, len(current.Withdrawn)); err != nil {
 		return result, err
 	}
+	if err := result.Roster.ValidateAddedURLs(current); err != nil {
+		return result, err
+	}
 	if slices.Equal(listVoterKeys(current), listVoterKeys(result.Roster)) {
 		return result, nil
 	}

@@ -18,7 +18,7 @@ func ReadHookConfiguration(input io.Reader) (Message, error) {
 	}
 	var headers strings.Builder
 	for item := range strings.Lines(items) {
-		headers.WriteString("Config-Item: " + item)
+		headers.WriteString(string(encodeHeader("Config-Item", item)))
 	}
 	return Message(StatusConfiguration + "\n" + headers.String()), nil
 }

@@ -4,8 +4,6 @@ package child
 import (
 	"bufio"
 	"io"
-	"regexp"
-	"slices"
 	"strings"
 	"sync"
 	"unicode"
@@ -26,11 +24,12 @@ const (
 	StatusConfiguration = "601 Configuration"
 )
 
-// Message is a status line and its header lines, each with a final newline.
+// Message is a status line and its header lines, each with a final newline. Its values come from apt, from apt's own
+// methods, or from encodeHeader. Never build one by concatenation: apt installs whatever a "201 URI Done" names.
 type Message string
 
 // NewMessage returns a message with status about uri.
-func NewMessage(status, uri string) Message { return Message(status + "\nURI: " + uri + "\n") }
+func NewMessage(status, uri string) Message { return Message(status+"\n").WithHeader("URI", uri) }
 
 // ReadMessage returns the lines before the next empty line.
 func ReadMessage(reader *bufio.Reader) (Message, error) {
@@ -84,54 +83,64 @@ func (m Message) ListArchiveSelections() (selections []Message) {
 }
 
 // WithHeader returns m with one more header. Control characters in value become spaces.
-func (m Message) WithHeader(name, value string) Message {
-	return m + Message(name+": "+replaceControlCharacters(value)+"\n")
-}
+func (m Message) WithHeader(name, value string) Message { return m + encodeHeader(name, value) }
 
 // ReplaceHeader returns m with value in its only header with name, or without that header if value is empty.
-func (m Message) ReplaceHeader(name, value string) (result Message) {
-	for line := range strings.Lines(string(m)) {
-		if !strings.HasPrefix(line, name+": ") {
-			result += Message(line)
-		}
-	}
+func (m Message) ReplaceHeader(name, value string) Message {
 	if value == "" {
-		return result
+		return m.ReplaceLines(name, nil)
 	}
-	return result.WithHeader(name, value)
+	return m.ReplaceLines(name, []string{value})
 }
 
 // LookupLines returns the lines of the header with name. Each further line of a header starts with a space.
 func (m Message) LookupLines(name string) []string {
-	_, value, _ := m.cutHeader(name)
-	return slices.DeleteFunc(strings.Split(value, "\n "), func(line string) bool { return line == "" })
+	_, lines := m.cutHeaders(name)
+	return lines
 }
 
 // ReplaceLines is like ReplaceHeader for a header with several lines.
 func (m Message) ReplaceLines(name string, lines []string) Message {
-	before, _, after := m.cutHeader(name)
+	remainder, _ := m.cutHeaders(name)
 	if len(lines) == 0 {
-		return before + after
+		return remainder
 	}
-	return before + after + Message(name+": "+strings.Join(lines, "\n ")+"\n")
+	return remainder + encodeHeader(name, lines...)
 }
 
-// cutHeader splits m around the header with name, and returns its value without the final newline.
-func (m Message) cutHeader(name string) (before Message, value string, after Message) {
-	indexes := regexp.MustCompile(`(?m)^` + name + `: ?(.*(?:\n .*)*)\n`).FindStringSubmatchIndex(string(m))
-	if indexes == nil {
-		return m, "", ""
+// cutHeaders returns m without the headers with name, and their nonempty lines. Like apt, it ignores a name's case.
+func (m Message) cutHeaders(name string) (remainder Message, lines []string) {
+	var kept strings.Builder
+	var isSelected bool
+	for line := range strings.Lines(string(m)) {
+		value, isContinuation := strings.CutPrefix(line, " ")
+		if !isContinuation {
+			lineName, lineValue, _ := strings.Cut(line, ":")
+			isSelected, value = strings.EqualFold(lineName, name), strings.TrimPrefix(lineValue, " ")
+		}
+		if !isSelected {
+			kept.WriteString(line)
+		} else if value != "\n" {
+			lines = append(lines, strings.TrimSuffix(value, "\n"))
+		}
 	}
-	return m[:indexes[0]], string(m[indexes[2]:indexes[3]]), m[indexes[1]:]
+	return Message(kept.String()), lines
+}
+
+// encodeHeader is the only encoder of apt's protocol. No element of lines can end its line, and so none can add a
+// line, a header or a message: each run of control characters becomes a space. Like apt, it permits a tab.
+func encodeHeader(name string, lines ...string) Message {
+	isControl := func(character rune) bool { return unicode.IsControl(character) && character != '\t' }
+	encoded := name + ":"
+	for _, line := range lines {
+		encoded += " " + strings.Join(strings.FieldsFunc(line, isControl), " ") + "\n"
+	}
+	return Message(encoded)
 }
 
 // IsResult reports whether m is a method's last message about a request.
 func (m Message) IsResult() bool {
 	return m.HasStatus(StatusDone) || m.HasStatus(StatusFailure) || m.HasStatus(StatusRedirect)
-}
-
-func replaceControlCharacters(text string) string {
-	return strings.Join(strings.FieldsFunc(text, unicode.IsControl), " ")
 }
 
 // Writer is safe for concurrent use.

@@ -32,7 +32,7 @@ func ReadSignedStates(overrides Overrides, stateDirectory string) [][]byte {
 		return nil
 	}
 	swarm := &index.Swarm{Name: overrides.SwarmName, RootKey: overrides.RootKey}
-	states, err := index.OpenStateHolder(swarm, filepath.Join(stateDirectory, SignedStateName))
+	states, err := index.ReadForeignStates(swarm, filepath.Join(stateDirectory, SignedStateName))
 	if err != nil {
 		return nil
 	}

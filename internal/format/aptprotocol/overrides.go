@@ -16,6 +16,7 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/durable"
+	"pkgswarm/internal/foreignfile"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 )
@@ -55,6 +56,29 @@ type Overrides struct {
 	ServedGeneration uint64 `json:"served_generation,omitempty"`
 	// IsCurrent is set in the answer to [ConfirmParameter] if a server has confirmed the state. It is never saved.
 	IsCurrent bool `json:"current,omitempty"`
+}
+
+// UnmarshalJSON omits invalid values, because neither the peer's user nor the gateway's port is trusted.
+func (o *Overrides) UnmarshalJSON(content []byte) error {
+	type uncheckedOverrides Overrides
+	err := json.Unmarshal(content, (*uncheckedOverrides)(o))
+	*o = o.omitInvalidValues()
+	return err
+}
+
+// omitInvalidValues returns o without the URLs and hashes that must reach neither apt nor its scripts.
+func (o Overrides) omitInvalidValues() Overrides {
+	if index.ValidateServerURL(o.OriginURL) != nil {
+		o.OriginURL = ""
+	}
+	o.ServerURLs = index.SelectValidURLs(o.ServerURLs[:min(len(o.ServerURLs), 1+index.MaxReplicaCount)])
+	o.MirrorURLs = index.SelectValidURLs(o.MirrorURLs[:min(len(o.MirrorURLs), index.MaxMirrorCount)])
+	o.Withdrawals = maps.Clone(o.Withdrawals)
+	maps.DeleteFunc(o.Withdrawals, func(contentHash, _ string) bool {
+		_, err := index.ParseHash(contentHash)
+		return err != nil
+	})
+	return o
 }
 
 // Confirmation is a value of [ConfirmParameter].
@@ -116,7 +140,7 @@ func ReadOverrides(directory string) (overrides Overrides) {
 	if directory == "" {
 		return Overrides{}
 	}
-	content, err := os.ReadFile(filepath.Join(directory, aptconfig.OverridesName))
+	content, err := foreignfile.ReadFile(filepath.Join(directory, aptconfig.OverridesName), MaxOverridesSize)
 	if err == nil && json.Unmarshal(content, &overrides) == nil && overrides.FormatVersion <= overridesFormatVersion {
 		return overrides
 	}
@@ -172,6 +196,7 @@ func NewOverridesReader(stateDirectory string) func() Overrides {
 // Save durably replaces the overrides in directory, and the files for apt's scripts. It skips unchanged files.
 // The marker of a hold is written first and removed last, so that a crash ends no hold.
 func (o Overrides) Save(directory string) error {
+	o = o.omitInvalidValues()
 	o.FormatVersion, o.IsCurrent = overridesFormatVersion, false
 	content, err := json.Marshal(o)
 	if err != nil {
@@ -193,7 +218,7 @@ func (o Overrides) Save(directory string) error {
 }
 
 func writeIfChanged(path string, content []byte) error {
-	if saved, err := os.ReadFile(path); err == nil && bytes.Equal(saved, content) {
+	if saved, err := foreignfile.ReadFile(path, int64(len(content))); err == nil && bytes.Equal(saved, content) {
 		return nil
 	}
 	return durable.WriteFile(path, content, 0o644)

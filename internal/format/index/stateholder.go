@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/durable"
+	"pkgswarm/internal/foreignfile"
 )
 
 var (
@@ -65,8 +66,24 @@ func NewStateHolder(swarm *Swarm) *StateHolder {
 // OpenStateHolder loads the state stored at path, if any. A file that does not
 // verify is logged and ignored, because any other node can supply the state again.
 func OpenStateHolder(swarm *Swarm, path string) (*StateHolder, error) {
+	holder, err := readStates(swarm, path, os.ReadFile)
+	if err != nil {
+		return nil, err
+	}
+	holder.path = path
+	holder.saved = holder.newest
+	return holder, nil
+}
+
+// ReadForeignStates is like [OpenStateHolder] for the files of another user. The result writes no file.
+func ReadForeignStates(swarm *Swarm, path string) (*StateHolder, error) {
+	const maxFileSize = 64 * MaxStateSize
+	return readStates(swarm, path, func(path string) ([]byte, error) { return foreignfile.ReadFile(path, maxFileSize) })
+}
+
+func readStates(swarm *Swarm, path string, readFile func(path string) ([]byte, error)) (*StateHolder, error) {
 	holder := NewStateHolder(swarm)
-	encoded, err := os.ReadFile(path)
+	encoded, err := readFile(path)
 	if err == nil {
 		if err := holder.Receive(encoded); err != nil {
 			slog.Warn("ignoring invalid signed state", "path", path, "error", err)
@@ -74,7 +91,7 @@ func OpenStateHolder(swarm *Swarm, path string) (*StateHolder, error) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read signed state: %w", err)
 	}
-	if encoded, err := os.ReadFile(path + unmergedFileSuffix); err == nil {
+	if encoded, err := readFile(path + unmergedFileSuffix); err == nil {
 		for input := (decoder{data: encoded}); len(input.data) > 0; {
 			if err := holder.Receive(input.readBytes("state size", MaxStateSize)); err != nil {
 				slog.Warn("ignoring invalid unmerged rosters", "path", path+unmergedFileSuffix, "error", err)
@@ -82,8 +99,6 @@ func OpenStateHolder(swarm *Swarm, path string) (*StateHolder, error) {
 			}
 		}
 	}
-	holder.path = path
-	holder.saved = holder.newest
 	return holder, nil
 }
 
