@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -34,6 +35,9 @@ var installationCommands = []string{
 	"install", "reinstall", "upgrade", "dist-upgrade", "full-upgrade", "dselect-upgrade", "build-dep", "satisfy",
 }
 
+// volatileSourcePattern matches the name of a file that apt takes for a source of packages.
+var volatileSourcePattern = regexp.MustCompile(`\.(deb|ddeb|changes)\b`)
+
 // AllowsPlainPackages reports whether the running apt installs what it downloads at once, and keeps none of it.
 func (c Configuration) AllowsPlainPackages() bool {
 	isFalse := func(name string) bool { return slices.Contains(falseValues, strings.ToLower(c.Lookup(name))) }
@@ -41,6 +45,10 @@ func (c Configuration) AllowsPlainPackages() bool {
 	isInstallation := slices.ContainsFunc(strings.Fields(c.Lookup("CommandLine::AsString")), func(word string) bool {
 		return slices.Contains(installationCommands, word)
 	})
+	// A file on the command line is a further source of its version, which cannot vouch for a plain form.
+	if volatileSourcePattern.MatchString(c.Lookup("CommandLine::AsString")) || c.Lookup("APT::Sources::With::") != "" {
+		return false
+	}
 	// The hook after dpkg gets no configuration, so it knows only the default directory.
 	defaultCache := filepath.Join(c.Lookup("Dir"), cacheDirectory, "archives")
 	return (c.Lookup("Binary") == "apt" || c.Lookup("Binary") == "apt-get") && isInstallation &&

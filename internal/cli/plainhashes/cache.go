@@ -17,8 +17,12 @@ import (
 	"pkgswarm/internal/format/plainlist"
 )
 
-// cacheName is a file with the lines of a list in any order. A package without a plain form has the size 0.
-const cacheName = "plain-hashes-1"
+const (
+	// cacheName is a file with the lines of a list in any order. A package without a plain form has the size 0.
+	cacheName = "plain-hashes-2"
+	// obsoleteCacheName is the cache of release 0.3.0, whose hashes may cover data that dpkg does not read.
+	obsoleteCacheName = "plain-hashes-1"
+)
 
 // cache is only appended to, so an interrupted run keeps its results. It is safe for concurrent use.
 type cache struct {
@@ -39,6 +43,7 @@ func openCache(directory, archiveDirectory string) (*cache, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
+	os.Remove(filepath.Join(directory, obsoleteCacheName)) // It only takes space.
 	const flags = os.O_RDWR | os.O_CREATE | os.O_APPEND | syscall.O_NOFOLLOW
 	file, err := os.OpenFile(filepath.Join(directory, cacheName), flags, 0o600)
 	if err != nil {

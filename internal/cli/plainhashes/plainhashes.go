@@ -207,8 +207,7 @@ func hashPackage(archiveDirectory string, expected debian.File) (form plainlist.
 	return form, err
 }
 
-// HashPlainForm returns the zero Form if deb has no plain form, or one of its own size. apt accepts a cached file by
-// its size alone, so a plain form must not have the size of the published file.
+// HashPlainForm returns the zero Form if deb has no plain form, or one of its own size, which saves nothing.
 func HashPlainForm(deb *io.SectionReader) (plainlist.Form, error) {
 	hasher, counter := sha256.New(), &byteCounter{}
 	err := plainform.Write(io.MultiWriter(hasher, counter), deb)

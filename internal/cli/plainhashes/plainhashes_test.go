@@ -171,3 +171,25 @@ func TestNestedSuiteGetsNoList(t *testing.T) {
 		t.Errorf("lists: expected only %s, actual %v", listPath, actual)
 	}
 }
+
+func TestEveryBooleanOfAptEnablesByHashCopies(t *testing.T) {
+	for value, expected := range map[string]bool{"yes": true, "True": true, "1": true, "on": true, "no": false} {
+		s := newSuite(t)
+		s.writeFile("Release", bytes.Replace(s.readFile("Release"), []byte("yes"), []byte(value), 1))
+		s.writeLists()
+		if _, err := os.Stat(filepath.Join(s.SuiteDirectory, "main/binary-amd64/by-hash")); (err == nil) != expected {
+			t.Errorf("Acquire-By-Hash %q: has copies: expected %t, actual error %v", value, expected, err)
+		}
+	}
+}
+
+func TestCacheOfRelease030IsDiscarded(t *testing.T) {
+	published, plain := buildPackage(t, 1)
+	s := newSuite(t, published)
+	line := plainlist.FormatLine(sha256.Sum256(published), plainlist.Form{Size: 1})
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(s.CacheDirectory, "plain-hashes-1"), []byte(line), 0o600))
+	s.writeLists()
+	if actual := plainlist.Lookup(s.readFile(listPath), sha256.Sum256(published)); actual.SHA256 != sha256.Sum256(plain) {
+		t.Errorf("plain form: expected the hash %x, actual %+v", sha256.Sum256(plain), actual)
+	}
+}

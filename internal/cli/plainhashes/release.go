@@ -18,6 +18,7 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/plainlist"
 )
 
@@ -29,7 +30,7 @@ var checksumAlgorithms = map[string]crypto.Hash{
 	"MD5Sum": crypto.MD5, "SHA1": crypto.SHA1, "SHA256": crypto.SHA256, "SHA512": crypto.SHA512,
 }
 
-var byHashPattern = regexp.MustCompile(`(?mi)^Acquire-By-Hash:\s*yes\s*$`)
+var byHashPattern = regexp.MustCompile(`(?mi)^Acquire-By-Hash:(.*)$`)
 
 // writeFiles writes files, then their by-hash copies, and then the Release file, if the suite has one.
 func writeFiles(suiteDirectory string, files []indexFile) (hasRelease bool, _ error) {
@@ -42,7 +43,7 @@ func writeFiles(suiteDirectory string, files []indexFile) (hasRelease bool, _ er
 	if hasRelease && (len(fieldNames) == 0 || strings.HasPrefix(updated, "-----BEGIN PGP")) {
 		return true, fmt.Errorf("%s: expected an unsigned file with a checksum field", releasePath)
 	}
-	if !byHashPattern.Match(release) {
+	if match := byHashPattern.FindSubmatch(release); match == nil || !debian.IsTrue(string(match[1])) {
 		fieldNames = nil
 	}
 	for _, file := range files {
@@ -137,6 +138,6 @@ func isList(filePath string) bool {
 		return false
 	}
 	defer file.Close()
-	start, _ := io.ReadAll(io.LimitReader(file, int64(len(plainlist.Header))))
-	return string(start) == plainlist.Header
+	start, _ := io.ReadAll(io.LimitReader(file, int64(len(plainlist.FirstLine))))
+	return string(start) == plainlist.FirstLine
 }

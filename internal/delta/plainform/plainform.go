@@ -2,14 +2,17 @@
 // control.tar and data.tar. The two tar archives are the package's, decompressed. The ar headers have the time, owner
 // and group 0 and the mode 100644, so the plain form depends on nothing else in the package.
 //
-// Archives sign hashes of this form. Its definition must never change.
+// Archives sign hashes of this form, so its bytes must never change. They are exactly what dpkg reads from the
+// package: one on which two readers could disagree has no plain form.
 package plainform
 
 import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -17,7 +20,7 @@ import (
 	"pkgswarm/internal/format/debian"
 )
 
-// ErrUnsupported reports a package that has no plain form, because that would drop or change a member.
+// ErrUnsupported reports a package that has no plain form, because that could differ from what dpkg reads.
 var ErrUnsupported = errors.New("package has no plain form")
 
 // PaddingByte follows a member of odd size.
@@ -29,11 +32,38 @@ const (
 	maxMemberSize = 1e10 - 1
 )
 
-// The compression extensions that dpkg accepts for each member.
+// The compression extensions that dpkg accepts for each member, except .bz2: Go's decoder and libbz2 build different
+// Huffman codes from some tables. dpkg-deb has not written that format since 1.18.11.
 var (
 	controlExtensions = []string{"", ".gz", ".xz", ".zst"}
-	dataExtensions    = append([]string{".bz2", ".lzma"}, controlExtensions...)
+	dataExtensions    = append([]string{".lzma"}, controlExtensions...)
 )
+
+// headerPattern matches an ar header whose fields every reader parses alike. Its group is the name.
+var headerPattern = regexp.MustCompile("^([a-z0-9./ -]{16})[0-9 ]{42}`\n$")
+
+// checkFraming returns an error wrapping [ErrUnsupported] unless member is complete, and has a strict header and
+// padding.
+func checkFraming(deb *io.SectionReader, member debian.Member) error {
+	size := member.Content.Size()
+	header, padding := formatHeader(member.Name, size), make([]byte, size%2)
+	if member.Offset+size+size%2 > deb.Size() {
+		return fmt.Errorf("%w: member %q is truncated", ErrUnsupported, member.Name)
+	}
+	_, err := deb.ReadAt(header, member.Offset-int64(len(header)))
+	if err == nil && len(padding) > 0 {
+		_, err = io.ReadFull(io.NewSectionReader(deb, member.Offset+size, 1), padding)
+	}
+	if err != nil {
+		return err
+	}
+	fields := headerPattern.FindStringSubmatch(string(header))
+	if fields == nil || strings.TrimSuffix(strings.TrimRight(fields[1], " "), "/") != member.Name ||
+		!slices.Equal(padding, formatPadding(size)) {
+		return fmt.Errorf("%w: member with the ar header %q and the padding %q", ErrUnsupported, header, padding)
+	}
+	return nil
+}
 
 func formatHeader(name string, size int64) []byte {
 	return fmt.Appendf(nil, "%-16s0           0     0     100644  %-10d`\n", name, size)
@@ -60,8 +90,8 @@ func FindMembers(deb *io.SectionReader) (control, data debian.Member, _ error) {
 		if err != nil {
 			return control, data, err
 		}
-		if member.Offset+member.Content.Size() > deb.Size() {
-			return control, data, fmt.Errorf("%w: member %q is truncated", ErrUnsupported, member.Name)
+		if err := checkFraming(deb, member); err != nil {
+			return control, data, err
 		}
 		if members, names = append(members, member), append(names, member.Name); len(members) > 3 {
 			break
@@ -79,6 +109,13 @@ func FindMembers(deb *io.SectionReader) (control, data debian.Member, _ error) {
 	format, err := io.ReadAll(io.LimitReader(members[0].Content, int64(len(packageFormat))+1))
 	if err == nil && string(format) != packageFormat {
 		err = fmt.Errorf("%w: expected the format %q, actual %q", ErrUnsupported, packageFormat, format)
+	}
+	for _, member := range members[1:] {
+		if err == nil && member.Content.Size() == 0 {
+			err = fmt.Errorf("%w: member %s is empty", ErrUnsupported, member.Name)
+		} else if err == nil {
+			_, err = listBlocks(member)
+		}
 	}
 	return members[1], members[2], err
 }
@@ -111,31 +148,57 @@ func writeMember(output io.Writer, framing []byte, member debian.Member, expecte
 	}
 	size, err := DecompressMember(output, member, expectedSize+1)
 	if err == nil && size != expectedSize {
-		err = fmt.Errorf("%w: member %s has more than one stream", ErrUnsupported, member.Name)
+		err = fmt.Errorf("%w: member %s has %d uncompressed bytes, but its headers state %d",
+			ErrUnsupported, member.Name, size, expectedSize)
 	}
 	return err
 }
 
 // DecompressMember writes up to maxSize uncompressed bytes of member to output, and returns their number.
+// The error wraps [ErrUnsupported] if the member is not exactly one stream that the decoder accepts.
 func DecompressMember(output io.Writer, member debian.Member, maxSize int64) (size int64, err error) {
-	content, err := debian.Decompress(member.Name, io.NewSectionReader(member.Content, 0, member.Content.Size()))
+	recorder := &errorRecorder{output: output}
+	size, err = debian.DecompressSingleStream(recorder, member, maxSize)
 	if err == nil {
-		defer content.Close()
-		size, err = io.Copy(output, io.LimitReader(content, maxSize))
+		return size, nil
 	}
-	if err != nil {
-		return size, fmt.Errorf("decompress member %s: %w", member.Name, err)
+	if _, isFileError := errors.AsType[*fs.PathError](err); !isFileError && recorder.err == nil {
+		err = fmt.Errorf("%w: %w", ErrUnsupported, err)
 	}
-	return size, nil
+	return size, fmt.Errorf("decompress member %s: %w", member.Name, err)
 }
 
-// measureMember returns the uncompressed size of member. For the usual xz stream, it reads only the headers.
-func measureMember(member debian.Member) (size int64, err error) {
-	if blocks, listErr := xz.ListBlocks(member.Content, math.MaxInt32/2); listErr == nil {
-		for _, block := range blocks {
-			size += int64(block.PlainSize)
-		}
-	} else {
+// errorRecorder keeps the error of output, which says nothing about the package.
+type errorRecorder struct {
+	output io.Writer
+	err    error
+}
+
+func (r *errorRecorder) Write(data []byte) (count int, _ error) {
+	count, r.err = r.output.Write(data)
+	return count, r.err
+}
+
+// listBlocks returns the blocks of an xz member, and none for another. It refuses other filters than LZMA2, and
+// chunk headers that the xz library accepts although liblzma does not.
+func listBlocks(member debian.Member) ([]xz.Block, error) {
+	if !strings.HasSuffix(member.Name, ".xz") {
+		return nil, nil
+	}
+	blocks, err := xz.ListBlocks(member.Content, math.MaxInt32/2)
+	if errors.Is(err, xz.ErrInvalid) {
+		err = fmt.Errorf("%w: member %s: %w", ErrUnsupported, member.Name, err)
+	}
+	return blocks, err
+}
+
+// measureMember returns the uncompressed size of member. For an xz stream, it reads only the headers.
+func measureMember(member debian.Member) (size int64, _ error) {
+	blocks, err := listBlocks(member)
+	for _, block := range blocks {
+		size += int64(block.PlainSize)
+	}
+	if err == nil && blocks == nil {
 		size, err = DecompressMember(io.Discard, member, maxMemberSize+1)
 	}
 	if err == nil && size > maxMemberSize {

@@ -163,7 +163,7 @@ func parseDictionarySize(blockHeader []byte) (int, error) {
 }
 
 func (b *Block) readChunkHeaders(stream *io.SectionReader, maxPlainSize int) error {
-	var header [6]byte
+	var header [7]byte // The longest header, and the first byte of the payload.
 	for b.PlainSize <= maxPlainSize {
 		if err := readHeader(stream, header[:], b.Offset+b.Size); err != nil {
 			return err
@@ -174,6 +174,9 @@ func (b *Block) readChunkHeaders(stream *io.SectionReader, maxPlainSize int) err
 		chunk, payloadSize, err := parseChunk(header[:])
 		if err != nil {
 			return err
+		}
+		if firstByte := header[chunk.headerSize()]; !chunk.IsStored() && firstByte != 0 {
+			return fmt.Errorf("%w: first byte of a range coder: expected 0, actual %d", ErrInvalid, firstByte)
 		}
 		b.Chunks = append(b.Chunks, chunk)
 		b.Size += int64(chunk.headerSize() + payloadSize)

@@ -1,6 +1,7 @@
 // Package plainlist defines Plain-Hashes, the index in which an archive signs the plain form of each package:
 //
 //	Plain-Hashes 1
+//	# revision 2
 //	PUBLISHED_SHA256 PLAIN_SHA256 PLAIN_SIZE
 //
 // The lines after the header are sorted, so a lookup parses only a few of them.
@@ -17,8 +18,13 @@ import (
 	"pkgswarm/internal/format/index"
 )
 
-// Header is the first line of a list. A list with another version has no entries for this program.
-const Header = "Plain-Hashes 1\n"
+const (
+	// FirstLine identifies a list of any revision.
+	FirstLine = "Plain-Hashes 1\n"
+	// Header starts a list that has entries for this program. Release 0.3.0 wrote no revision, and its hashes may
+	// cover data that dpkg does not read. It reads a list with a revision, because that line sorts before the entries.
+	Header = FirstLine + "# revision 2\n"
+)
 
 // Form describes the plain form of a package. The zero value stands for none.
 type Form struct {
