@@ -72,7 +72,7 @@ func (p *process) dispatchAptMessage(received child.Message) {
 }
 
 func (p *process) handleChildMessage(received child.Message) {
-	if !received.HasStatus(child.StatusCapabilities) && !p.child.DispatchMessage(received) {
+	if !received.HasStatus(child.StatusCapabilities) && !p.child.DispatchMessage(escapeMarkers(received)) {
 		p.toApt.WriteMessage(received)
 	}
 }

@@ -56,19 +56,15 @@ func (d *download) repositoryURI() string { return d.acquire.LookupValue("Target
 
 func (d *download) usesMirrorList() bool { return strings.HasPrefix(d.repositoryURI(), "mirror") }
 
-func (d *download) hasExpectedHash() bool {
-	return d.SHA256 != "" || d.acquire.LookupValue("Expected-SHA512") != ""
-}
+func (d *download) hasExpectedHash() bool { return d.acquire.HasExpectedHash() }
 
+// isReleaseFile reports whether apt wants a release file, and the URI has the name of that kind.
 func (d *download) isReleaseFile() bool {
 	name := path.Base(d.uri())
-	return !d.hasExpectedHash() && (name == "InRelease" || name == "Release")
+	return (name == "InRelease" || name == "Release") && d.acquire.IsRequestFor(name)
 }
 
-// isIndex reports whether the file is a release file, its signature or an index.
-func (d *download) isIndex() bool {
-	return d.acquire.LookupValue("Index-File") == "true" || path.Base(d.uri()) == "Release.gpg"
-}
+func (d *download) isIndex() bool { return d.acquire.IsIndexRequest() }
 
 // packageSize returns the size that apt expects, or 0 for an index.
 func (d *download) packageSize() int64 {

@@ -40,7 +40,7 @@ func (l *listMethod) handleAptMessage(received child.Message) {
 }
 
 func (l *listMethod) handleChildMessage(received child.Message) {
-	if !received.HasStatus(child.StatusCapabilities) && !l.child.DispatchMessage(received) {
+	if !received.HasStatus(child.StatusCapabilities) && !l.child.DispatchMessage(escapeMarkers(received)) {
 		l.queueMessage(received)
 	}
 }

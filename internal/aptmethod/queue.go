@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +14,7 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/foreignfile"
 )
 
 const (
@@ -79,7 +82,7 @@ func newAptQueue(output io.Writer, configuration aptconfig.Configuration, scheme
 func (q *aptQueue) acceptRequest(d *download) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if strings.Contains(d.aptURI, timerPathPrefix) {
+	if d.isTimer() {
 		// Any process can receive the timer request. Without the size, it reports that the auxiliary file is complete.
 		if d.acquire.LookupValue("Maximum-Size") != "" {
 			time.AfterFunc(q.computeTimerDelay(), func() { q.answerTimer(d.aptURI, d.outputPath()) })
@@ -100,6 +103,12 @@ func (q *aptQueue) acceptRequest(d *download) bool {
 	q.canAddItems = q.canAddItems || d.usesMirrorList()
 	q.hasAddedAlternate = q.hasAddedAlternate || d.usesMirrorList()
 	return true
+}
+
+// isTimer reports whether d is a timer request. apt derives its Filename from the URI, and keeps that in a redirect.
+func (d *download) isTimer() bool {
+	return !d.hasExpectedHash() && strings.Contains(d.aptURI, timerPathPrefix) &&
+		strings.HasPrefix(filepath.Ext(d.outputPath()), path.Base(timerPathPrefix))
 }
 
 // sendCapabilities replaces those of the launcher, which can be older than the program.
@@ -160,7 +169,7 @@ func (q *aptQueue) requestTimer(openURI string) {
 
 func (q *aptQueue) answerTimer(uri, outputPath string) {
 	done := child.NewMessage(child.StatusDone, uri).WithHeader("Filename", outputPath)
-	if os.WriteFile(outputPath, nil, 0o644) != nil {
+	if foreignfile.WriteFile(outputPath, nil, 0o644) != nil {
 		// apt then needs no file, but prints a line.
 		done = done.WithHeader("IMS-Hit", "true")
 	}

@@ -61,7 +61,8 @@ func TestListGetsOneAlternateAfterItsEntries(t *testing.T) {
 		for entry := range strings.FieldsSeq(entries) {
 			uris = append(uris, entry+"/InRelease")
 		}
-		acquire := child.NewMessage(child.StatusAcquire, listURI+"InRelease").WithHeader("Target-Repo-URI", listURI)
+		acquire := child.NewMessage(child.StatusAcquire, listURI+"InRelease").WithHeader("Target-Repo-URI", listURI).
+			WithHeader("Filename", "/lists/partial/list_InRelease")
 		redirect := child.Message(child.StatusRedirect+"\nAlternate-URIs: "+strings.Join(uris[1:], "\n ")+"\n").
 			WithHeader("New-URI", uris[0])
 		if expectedReturn != "" {

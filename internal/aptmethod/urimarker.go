@@ -4,6 +4,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"pkgswarm/internal/aptmethod/child"
 )
 
 // uriMarker is a query parameter that one method process appends to a URI for the process to which apt passes it.
@@ -28,6 +30,24 @@ func appendMarker(uri string, marker uriMarker, archivePath string) string {
 	}
 	value := strings.ReplaceAll(url.QueryEscape(archivePath), "%2F", "/")
 	return uri + separator + strings.TrimSuffix(string(marker)+"="+value, "=")
+}
+
+// escapeMarkers returns received, a message of apt's own method, with an equivalent URI in place of each target
+// that has a marker. Only pkgswarm may set one, not a server or a mirror list.
+func escapeMarkers(received child.Message) child.Message {
+	if !received.HasStatus(child.StatusRedirect) {
+		return received
+	}
+	for _, name := range []string{"New-URI", "Alternate-URIs"} {
+		uris := received.LookupLines(name)
+		for uriIndex, uri := range uris {
+			if prefix, marker, _ := cutMarker(uri); marker != "" {
+				uris[uriIndex] = prefix + strings.Replace(uri[len(prefix):], "-", "%2D", 1)
+			}
+		}
+		received = received.ReplaceLines(name, uris)
+	}
+	return received
 }
 
 // cutMarker reverses appendMarker. marker is empty if markedURI has none.

@@ -56,10 +56,13 @@ func newDoctorCommand() *cobra.Command {
 			checkWidth = max(checkWidth, len(finding.Check))
 		}
 		for _, finding := range findings {
-			fmt.Fprintf(command.OutOrStdout(), "%-8s %-*s %s\n", finding.Severity, checkWidth, finding.Check,
-				finding.Message)
+			printLine := func(severity, check, text string) {
+				line := fmt.Sprintf("%-8s %-*s %s", severity, checkWidth, check, text)
+				fmt.Fprintln(command.OutOrStdout(), escapeUnprintable(line, ""))
+			}
+			printLine(string(finding.Severity), finding.Check, finding.Message)
 			if finding.Fix != "" {
-				fmt.Fprintf(command.OutOrStdout(), "%-8s %-*s fix: %s\n", "", checkWidth, "", finding.Fix)
+				printLine("", "", "fix: "+finding.Fix)
 			}
 		}
 		return err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
@@ -17,4 +18,14 @@ func escapeUnprintable(text, kept string) string {
 		}
 	}
 	return escaped.String()
+}
+
+var shellWordPattern = regexp.MustCompile(`^[[:alnum:]%+,./:=@_-]+$`)
+
+// quoteShellWord returns text as one word of a command that the user will copy to a shell.
+func quoteShellWord(text string) string {
+	if shellWordPattern.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(escapeUnprintable(text, ""), "'", `'\''`) + "'"
 }

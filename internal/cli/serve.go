@@ -189,5 +189,5 @@ func (s *serveSettings) selectPublicAddress(listenAddress net.Addr) (string, err
 }
 
 func formatJoinCommand(originURL string, rootKey index.PublicKey) string {
-	return fmt.Sprintf("pkgswarm join %s --root-key %s", originURL, rootKey)
+	return fmt.Sprintf("pkgswarm join %s --root-key %s", quoteShellWord(originURL), rootKey)
 }

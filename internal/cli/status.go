@@ -171,9 +171,10 @@ func formatField(field monitoring.Field) string {
 		compareKeys := func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }
 		for _, key := range slices.SortedFunc(maps.Keys(value), compareKeys) {
 			parts = append(parts,
-				strings.ReplaceAll(key, "_", " ")+": "+formatField(monitoring.Field{Name: key, Value: value[key]}))
+				escapeUnprintable(strings.ReplaceAll(key, "_", " "), "")+": "+
+					formatField(monitoring.Field{Name: key, Value: value[key]}))
 		}
 		return cmp.Or(strings.Join(parts, ", "), "none")
 	}
-	return fmt.Sprint(field.Value)
+	return escapeUnprintable(fmt.Sprint(field.Value), "")
 }

@@ -52,7 +52,7 @@ filter_requests() {
 				add_fetched_withdrawals
 				[ -n "$has_fetched" ] || is_unchecked=1
 			fi
-			if [ -n "$list_path" ] && [ -n "$hashes" ] && rm -f "$list_path" && (set -C && true >"$list_path"); then
+			if [ -n "$is_index" ] && [ -n "$list_path" ] && [ -n "$hashes" ] && rm -f "$list_path" && (set -C && true >"$list_path"); then
 				printf '201 URI Done\nURI: %s\nFilename: %s\nSize: 0\n%s\n' "$uri" "$list_path" "$hashes" >&3
 			elif [ -n "$hash" ] && find_withdrawal "$hash" "$withdrawals"; then
 				printf '400 URI Failure\nURI: %s\nMessage: pkgswarm: %s\n\n' "$uri" "$refusal" >&3

@@ -46,10 +46,8 @@ func (h Hold) IsActive() bool { return h.overrides.IsOnHold || h.overrides.IsHol
 // After a refusal apt keeps its version of the file. If it has none, the download fails.
 func (h Hold) FindRefusal(acquire child.Message, contentPath string, isPeerOnHold bool) []child.Message {
 	uri, outputPath := acquire.LookupValue("URI"), acquire.LookupValue("Filename")
-	isIndex := acquire.LookupValue("Index-File") == "true" || path.Base(uri) == "Release.gpg"
-	hasExpectedHash := acquire.LookupValue("Expected-SHA256")+acquire.LookupValue("Expected-SHA512") != ""
 	// Only an index without an expected hash selects a generation.
-	if !h.IsActive() && !isPeerOnHold || !isIndex || hasExpectedHash {
+	if !h.IsActive() && !isPeerOnHold || !acquire.IsIndexRequest() || acquire.HasExpectedHash() {
 		return nil
 	}
 	if !h.isInArchive(acquire) && !h.isInLaterSuite(uri) {

@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"io"
 	"os"
-	"path"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -28,9 +27,7 @@ type File struct {
 	ContentPath string
 }
 
-func (f File) isIndex() bool {
-	return f.Acquire.LookupValue("Index-File") == "true" || path.Base(f.Acquire.LookupValue("URI")) == "Release.gpg"
-}
+func (f File) isIndex() bool { return f.Acquire.IsIndexRequest() }
 
 // locateMirror returns the URL of the archive's root on the file's server, or "" for a file of another repository.
 func (f File) locateMirror() string {

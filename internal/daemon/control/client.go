@@ -10,7 +10,10 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Call invokes a method that was registered with [Handle] on the daemon that
@@ -98,12 +101,13 @@ func IsListening(stateDirectory string) bool {
 }
 
 func dialDaemon(stateDirectory string) (net.Conn, error) {
-	directory, err := os.Open(stateDirectory)
+	// With a symbolic link, the daemon's user could direct root's command to any other socket.
+	socket, err := os.OpenFile(filepath.Join(stateDirectory, SocketName), unix.O_PATH|unix.O_NOFOLLOW, 0)
 	if err != nil {
 		return nil, err
 	}
-	defer directory.Close()
-	return net.Dial("unix", formatSocketAddress(directory))
+	defer socket.Close()
+	return net.Dial("unix", fmt.Sprint("/proc/self/fd/", socket.Fd()))
 }
 
 func describeDialError(stateDirectory string, err error) error {

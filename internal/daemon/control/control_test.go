@@ -95,3 +95,14 @@ func TestSocketIsPrivateAndErrorsNameTheCause(t *testing.T) {
 		t.Errorf("no daemon: expected error %v, actual %v", ErrNotRunning, err)
 	}
 }
+
+func TestCallFollowsNoSymbolicLink(t *testing.T) {
+	directory := t.TempDir()
+	target := filepath.Join(startServer(t, NewServer()), SocketName)
+	if err := os.Symlink(target, filepath.Join(directory, SocketName)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Call[Empty](t.Context(), directory, "none", Empty{}, nil); !errors.Is(err, ErrNotRunning) {
+		t.Errorf("expected %v, actual %v", ErrNotRunning, err)
+	}
+}

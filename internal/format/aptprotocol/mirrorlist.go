@@ -4,8 +4,10 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/foreignfile"
 	"pkgswarm/internal/format/debian"
 )
 
@@ -14,9 +16,14 @@ const maxMirrorListSize = 16 << 20
 
 // ReadMirrorList returns the entries of apt's mirror list at listPath, which may be compressed.
 func ReadMirrorList(listPath string) ([]aptconfig.Mirror, error) {
-	file, err := os.Open(listPath)
+	openFile := os.OpenFile // The administrator's own list may be a symbolic link.
+	if filepath.Base(filepath.Dir(listPath)) == "auxfiles" {
+		openFile = foreignfile.OpenFile
+	}
+	file, err := openFile(listPath, os.O_RDONLY, 0)
 	if errors.Is(err, os.ErrNotExist) {
-		file, err = os.Open(listPath + ".FAILED") // apt renames its copy of a remote list after a failed download.
+		// apt renames its copy of a remote list after a failed download.
+		file, err = openFile(listPath+".FAILED", os.O_RDONLY, 0)
 	}
 	if err != nil {
 		return nil, err
