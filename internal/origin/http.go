@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"net"
 	"net/http"
 
 	"pkgswarm/internal/format/index"
@@ -29,8 +30,22 @@ func (o *origin) newContentServer() *contentserver.Server {
 		// Without a tracker majority, a restored origin cannot know that a later generation exists.
 		MayLackEntries: func() bool { return o.catalog.LacksRetired() || !o.statistics.isSynchronized.Load() },
 		IsRecovering:   o.isRecovering, IsKnownHash: o.isKnownHash,
-		ReportMissing: func(contentHash index.Hash) bool { return o.restorer.ReportMissing(contentHash) },
+		ConfirmWithdrawals: func(ctx context.Context) { o.confirmation.Confirm(ctx) },
+		ConfirmGeneration:  o.confirmation.Confirm,
+		IsWithdrawn:        func(contentHash index.Hash) bool { return o.states.Roster().IsWithdrawn(contentHash) },
+		ReportMissing:      func(contentHash index.Hash) bool { return o.restorer.ReportMissing(contentHash) },
 	})
+}
+
+// confirmState learns what the backup of a restored origin lacks, and what a second origin has signed.
+func (o *origin) confirmState(ctx context.Context) bool {
+	return o.isStateReleased() && o.proposer.ConfirmState(ctx)
+}
+
+// serveContent first asks the trackers, because peers take the origin's state for current.
+func (o *origin) serveContent(ctx context.Context, listener net.Listener) error {
+	o.confirmation.Confirm(ctx)
+	return o.server.Serve(ctx, listener)
 }
 
 // serveSwarmFile sends the swarm file as the origin has read it, and so in UTF-8.

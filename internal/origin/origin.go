@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"pkgswarm/internal/concurrency/confirmation"
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/daemon/monitoring"
@@ -99,6 +100,7 @@ type origin struct {
 	replicas     *replication.Set
 	records      *replicaRecords
 	server       *contentserver.Server
+	confirmation *confirmation.Shared
 	log          *publishlog.Log
 	deltas       *deltabuild.Builder
 	deltaPlanner *deltaplan.Planner
@@ -198,6 +200,7 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 	o.exchange = exchange.New(exchange.Config{
 		ID: o.identity.ID(), Store: o.store, Logger: o.Logger, IsOrigin: true, Gossip: o.states,
 	})
+	o.confirmation = confirmation.NewShared(o.confirmState)
 	o.server = o.newContentServer()
 	if err := o.openDeltaBuilder(); err != nil {
 		return err
@@ -254,7 +257,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 		"generation", o.catalog.Generation())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, o.StateDirectory) })
-	group.Go(func() error { return o.server.Serve(ctx, listener) })
+	group.Go(func() error { return o.serveContent(ctx, listener) })
 	group.Go(func() error { return o.exchange.Run(ctx) })
 	loops := []func(context.Context){
 		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop, o.runRemovalLoop,

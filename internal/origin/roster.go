@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"pkgswarm/internal/concurrency/confirmation"
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/rostersigner"
@@ -68,6 +70,12 @@ func (o *origin) changeRoster(ctx context.Context, change RosterChange, _ contro
 		return RosterResult{}, err
 	}
 	result, err := o.applyRosterChange(ctx, change)
+	if len(result.Withdrawn) > 0 {
+		// A node may deliver the files until the confirmations that preceded the commit have expired.
+		defer func(commitTime time.Time) {
+			notify.WaitForDelay(ctx, confirmation.Lifetime-time.Since(commitTime))
+		}(time.Now())
+	}
 	if o.follower != nil && len(result.Restored) > 0 {
 		o.follower.RequestPublish() // The current generation may omit the files.
 	}

@@ -33,7 +33,7 @@ func (p *peer) createArchive() *answer.Archive {
 		Logger: p.logger, Resolver: p.resolver, States: p.states, Local: p.local, Store: p.store, Fetcher: p.fetcher,
 		Heads: p.heads, Exchange: p.exchange,
 
-		NewTemporaryPool: p.newTemporaryPool, OpenUnlessWithdrawn: p.openUnlessWithdrawn,
+		NewTemporaryPool:     p.newTemporaryPool,
 		CountRebuildProgress: p.rebuilder.CountProgress, CancelEarlyFetch: p.switcher.CancelEarlyFetch,
 		FindWithdrawal: p.findWithdrawal, FetchPlain: p.rebuilder.FetchPlain,
 		RecordIndexUse: p.usedIndexes.AddRequest, RecordTLSUse: p.recordTLSUse, OnServedGeneration: p.changes.NotifyAll,

@@ -15,7 +15,11 @@ import (
 	"pkgswarm/internal/peer/localstate"
 )
 
-const overridesRetryInterval = time.Second
+const (
+	overridesRetryInterval = time.Second
+	// firstAnswerTimeout lets the hook of a container get the stored withdrawals within its timeout.
+	firstAnswerTimeout = 2 * time.Second
+)
 
 func (p *peer) isOnHold() bool { return p.local.State().HeldHead != nil }
 
@@ -83,6 +87,20 @@ func (p *peer) serveOverrides(writer http.ResponseWriter, request *http.Request)
 	_ = json.NewEncoder(writer).Encode(overrides)
 }
 
+// confirmWithdrawals waits for the withdrawals that the peer may have missed, and reports whether it has them.
+func (p *peer) confirmWithdrawals(ctx context.Context, confirmation aptprotocol.Confirmation) bool {
+	isOffline := p.network.HasUnreportedSuspension() || p.heads.IsInterrupted() || p.heads.IsIsolated()
+	if isOffline && confirmation == aptprotocol.ConfirmWithoutQuery {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, firstAnswerTimeout)
+	defer cancel()
+	if !isOffline {
+		p.heads.WaitForFirstAnswer(ctx)
+	}
+	return ctx.Err() == nil && p.heads.Confirmation().StartQuery().Wait(ctx)
+}
+
 // saveOverrides durably updates the apt method's copy of the hold and the withdrawals.
 func (p *peer) saveOverrides() error {
 	p.overridesMutex.Lock()
@@ -112,3 +130,5 @@ func (p *peer) runOverrideExport(ctx context.Context) {
 		})
 	}
 }
+
+func (p *peer) queryMissedWithdrawals() { p.heads.Confirmation().Confirm(context.Background()) }

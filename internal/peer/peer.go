@@ -105,11 +105,10 @@ type peer struct {
 	keyChanges        notify.Broadcast
 	storeRebuildCount atomic.Uint64
 	// changes is notified when an input of the port mapping, the LAN discovery or the prefetch changes.
-	changes           notify.Broadcast
-	policy            policyState
-	restrictions      restrictionState
-	missedWithdrawals missedWithdrawalState
-	heldReleases      heldReleaseState
+	changes      notify.Broadcast
+	policy       policyState
+	restrictions restrictionState
+	heldReleases heldReleaseState
 	// lastWithdrawals is nil until the first call of updateWithdrawals.
 	lastWithdrawals atomic.Pointer[map[index.Hash]string]
 	// hasCaughtUp is set once the peer has served the newest generation since its start.

@@ -2,6 +2,7 @@
 package answer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"pkgswarm/internal/transfer/mirror"
 
+	"pkgswarm/internal/concurrency/confirmation"
 	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
@@ -34,6 +36,7 @@ const maxSuiteCount = 256
 // Heads is the part of [headsource.Source] that an [Archive] uses.
 type Heads interface {
 	Confirm(ctx context.Context) error
+	Confirmation() *confirmation.Shared
 	WaitForFirstAnswer(ctx context.Context)
 	IsBrieflyInterrupted() bool
 	AreMirrorsUnreachable() bool
@@ -69,10 +72,6 @@ type Config struct {
 	NewTemporaryPool func(serverURLs []string) *mirror.Pool
 	// FindWithdrawal reports whether the peer refuses contentHash, and the publisher's reason.
 	FindWithdrawal func(contentHash index.Hash) (reason string, isWithdrawn bool)
-	// OpenUnlessWithdrawn calls openFile, and fails if the content is withdrawn, even if the peer has missed that.
-	OpenUnlessWithdrawn func(
-		archivePath string, contentHash index.Hash, openFile func() (gateway.File, error),
-	) (gateway.File, error)
 	// CountRebuildProgress returns a number that grows while the peer rebuilds the content from a delta.
 	CountRebuildProgress func(index.Hash) int
 	// FetchPlain is [rebuild.Rebuilder.FetchPlain].
@@ -145,9 +144,19 @@ func (a *Archive) Open(ctx context.Context, archivePath string) (gateway.File, e
 	if err != nil {
 		return nil, err
 	}
-	return a.OpenUnlessWithdrawn(archivePath, resolved.SHA256, func() (gateway.File, error) {
-		return a.openResolved(ctx, resolved)
-	})
+	// The query overlaps the download.
+	a.Heads.Confirmation().StartQuery()
+	file, err := a.openResolved(ctx, resolved)
+	a.Heads.Confirmation().Confirm(ctx)
+	withdrawal := a.CheckWithdrawal(resolved.SHA256)
+	if withdrawal != nil && err == nil {
+		file.Close()
+	}
+	// A withdrawal also replaces an error after which the client would use its mirror.
+	if err = cmp.Or(withdrawal, err); err != nil {
+		return nil, err
+	}
+	return file, nil
 }
 
 func (a *Archive) openResolved(ctx context.Context, resolved resolver.Resolution) (gateway.File, error) {

@@ -28,6 +28,8 @@ const (
 	// remainingAnswersTimeout limits the wait for the other servers, which may have a newer head,
 	// once one has confirmed. It does not apply to the first query after a start.
 	remainingAnswersTimeout = time.Second
+	// originGraceTime replaces it in a query for withdrawals, once the origin has confirmed.
+	originGraceTime = 100 * time.Millisecond
 	// minRoundInterval is the time within which calls of Confirm share a query round.
 	minRoundInterval = 100 * time.Millisecond
 	// neighborAnswerTimeout exceeds the 1 s after which an idle new session exchanges state versions.
@@ -49,15 +51,32 @@ var ErrUnconfirmed = errors.New("no tracker, origin or mirror confirms that the 
 
 // queryRound is one request to every content server and mirror.
 type queryRound struct {
-	isConfirmed, isDone atomic.Bool
+	isConfirmed, hasOriginConfirmed, isDone atomic.Bool
 	// waiterCount is the number of calls of Confirm that wait for the round.
 	waiterCount atomic.Int32
 }
+
+// queryResult names the most reliable source that has confirmed the peer's head.
+type queryResult int
+
+const (
+	unconfirmed queryResult = iota
+	confirmedByCopy
+	confirmedByAuthority
+)
 
 // Confirm returns nil if a tracker, the origin or a mirror has answered a request that was sent during
 // the call, with a head that is not older than the peer's. The signed state then includes that head.
 // Otherwise it returns [ErrUnconfirmed]. When ctx ends, it decides at once from the answers so far.
 func (s *Source) Confirm(ctx context.Context) error {
+	if s.queryState(ctx, false) == unconfirmed {
+		return ErrUnconfirmed
+	}
+	return nil
+}
+
+// queryState implements Confirm. With prefersOrigin, it returns at most originGraceTime after the origin's answer.
+func (s *Source) queryState(ctx context.Context, prefersOrigin bool) queryResult {
 	trackerContext, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	var trackerQuery sync.WaitGroup
 	defer trackerQuery.Wait()
@@ -72,20 +91,25 @@ func (s *Source) Confirm(ctx context.Context) error {
 		return tracker.isDone.Load() || s.isTrackerUnreliable.Load()
 	})
 	if tracker.isConfirmed.Load() {
-		return nil
+		return confirmedByAuthority
 	}
 	servers := s.requestRound()
 	defer s.changes.NotifyAll()
 	defer servers.waiterCount.Add(-1)
-	_ = s.changes.WaitUntil(ctx, func() bool {
+	isDone := func() bool {
 		areServersDone := servers.isDone.Load() && s.isFirstQueryDone.Load()
 		isDecided := servers.isConfirmed.Load() || tracker.isDone.Load()
 		return tracker.isConfirmed.Load() || areServersDone && isDecided
-	})
-	if tracker.isConfirmed.Load() || servers.isConfirmed.Load() {
-		return nil
 	}
-	return ErrUnconfirmed
+	_ = s.changes.WaitUntil(ctx, func() bool { return isDone() || prefersOrigin && servers.hasOriginConfirmed.Load() })
+	s.changes.WaitWithTimeout(ctx, originGraceTime, isDone)
+	switch {
+	case tracker.isConfirmed.Load() || servers.hasOriginConfirmed.Load():
+		return confirmedByAuthority
+	case servers.isConfirmed.Load():
+		return confirmedByCopy
+	}
+	return unconfirmed
 }
 
 // confirmAtTracker repeats its request while the tracker may be behind, as it may just after its start.
@@ -208,7 +232,7 @@ func (s *Source) runSecondQuery(ctx context.Context) {
 	if !s.hasAnswer.Load() {
 		queryContext, cancel := progress.WithTimeout(ctx, secondQueryTimeout)
 		defer cancel()
-		s.queryServers(queryContext, s.listServers(), func() {})
+		s.queryServers(queryContext, s.listServers(), func(bool) {})
 	}
 	if ctx.Err() == nil {
 		s.areServersExhausted.Store(true)
@@ -225,9 +249,13 @@ func (s *Source) connectNeighbors() bool {
 func (s *Source) queryAllServers(ctx context.Context, round *queryRound, timeoutAfterConfirmation time.Duration) {
 	ctx, cancel := progress.WithTimeout(ctx, serverTimeout)
 	defer cancel()
-	s.queryServers(ctx, s.listServers(), func() {
+	s.queryServers(ctx, s.listServers(), func(isOrigin bool) {
 		if !round.isConfirmed.Swap(true) {
 			time.AfterFunc(timeoutAfterConfirmation, cancel)
+		}
+		if isOrigin {
+			round.hasOriginConfirmed.Store(true)
+			s.changes.NotifyAll()
 		}
 	})
 	round.isDone.Store(true)
@@ -250,7 +278,7 @@ func (s *Source) runPolls(ctx context.Context) {
 			serverURLs = s.listServers()
 		}
 		pollContext, cancel := progress.WithTimeout(ctx, serverTimeout)
-		s.queryServers(pollContext, SampleItems(serverURLs, polledServerCount), func() {})
+		s.queryServers(pollContext, SampleItems(serverURLs, polledServerCount), func(bool) {})
 		cancel()
 	}
 }

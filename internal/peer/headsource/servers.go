@@ -18,7 +18,7 @@ func (s *Source) listServers() []string {
 
 // queryServers adopts the states at serverURLs, and calls onConfirmation for each that has the newest head.
 // A large swarm first asks the origin and a sample, and the other servers only if the origin does not confirm.
-func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfirmation func()) {
+func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfirmation func(isOrigin bool)) {
 	query := &serverQuery{Source: s, roster: s.config.States.Roster(), onConfirmation: onConfirmation}
 	if s.config.EstimateSwarmSize() >= smallSwarmSize && len(serverURLs) > polledServerCount {
 		isOrigin := func(serverURL string) bool { return serverURL == query.roster.OriginURL }
@@ -50,7 +50,7 @@ func (s *Source) ProbeMirrors(ctx context.Context) {
 type serverQuery struct {
 	*Source
 	roster         index.Roster
-	onConfirmation func()
+	onConfirmation func(isOrigin bool)
 	requests       sync.WaitGroup
 
 	hasServerAnswer, hasMirrorAnswer, hasOriginConfirmed, isOriginDone atomic.Bool
@@ -79,7 +79,8 @@ func (q *serverQuery) queryOrigin(ctx context.Context) {
 	q.fetchStates(ctx, []string{q.roster.OriginURL}, func() {
 		q.hasAuthorityAnswer.Store(true)
 		q.hasOriginConfirmed.Store(true)
-		q.confirmHead()
+		q.recordAnswer()
+		q.onConfirmation(true)
 	})
 	q.isOriginDone.Store(true)
 	q.changes.NotifyAll()
@@ -101,7 +102,7 @@ func (q *serverQuery) queryMirrors(ctx context.Context, mirrorURLs []string) {
 
 func (q *serverQuery) confirmHead() {
 	q.recordAnswer()
-	q.onConfirmation()
+	q.onConfirmation(false)
 }
 
 // fetchStates calls onNewestHead for each server that has the newest head. It reports whether one has a valid state.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pkgswarm/internal/concurrency/confirmation"
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
@@ -49,7 +50,8 @@ type Config struct {
 
 // Source is the only writer of a peer's signed state. It is safe for concurrent use.
 type Source struct {
-	config Config
+	config       Config
+	confirmation *confirmation.Shared
 	// changes is notified when the signed state or any field below changes.
 	changes notify.Broadcast
 
@@ -89,7 +91,9 @@ type Source struct {
 
 // New returns a source that has no answer yet.
 func New(config Config) *Source {
-	return &Source{config: config, contacts: slices.Clone(config.Contacts), trustedContacts: config.Contacts}
+	s := &Source{config: config, contacts: slices.Clone(config.Contacts), trustedContacts: config.Contacts}
+	s.confirmation = confirmation.NewShared(s.confirmWithdrawals)
+	return s
 }
 
 // Receive verifies a signed state from any sender, and adopts its newer parts.

@@ -83,6 +83,8 @@ func New(config Config) *Replica {
 		ReadState: r.readState, LookupPath: r.lookupPath, IsRecovering: r.isRecovering,
 		HasState:       func() bool { return r.config.States.State() != nil },
 		MayLackEntries: r.mayLackEntries, ReportMissing: r.receiver.ReportMissing, IsKnownHash: r.isKnownHash,
+		ConfirmWithdrawals: r.confirmWithdrawals, ConfirmGeneration: config.Heads.ConfirmByAuthority,
+		IsWithdrawn: func(contentHash index.Hash) bool { return config.States.Roster().IsWithdrawn(contentHash) },
 	})
 	return r
 }
@@ -155,6 +157,11 @@ func (r *Replica) readState() *index.SignedState {
 		return nil
 	}
 	return r.config.States.State()
+}
+
+func (r *Replica) confirmWithdrawals(ctx context.Context) {
+	r.config.Heads.WaitForFirstAnswer(ctx)
+	r.config.Heads.Confirmation().Confirm(ctx)
 }
 
 // lookupPath finds a mutable path in the current generation. It finds an immutable one in the incoming generation too,

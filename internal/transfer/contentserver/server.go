@@ -48,6 +48,12 @@ type Config struct {
 	MayLackEntries func() bool
 	// ReportMissing is told of requested content that Store lacks. It reports whether the node may still get it.
 	ReportMissing func(index.Hash) bool
+	// ConfirmWithdrawals returns once IsWithdrawn is current, or no other node has answered in time.
+	ConfirmWithdrawals func(context.Context)
+	// IsWithdrawn reports whether the content must not leave the node, even if Store still has it.
+	IsWithdrawn func(index.Hash) bool
+	// ConfirmGeneration reports whether another node confirms that ReadState has the newest generation.
+	ConfirmGeneration func(context.Context) bool
 	// IsKnownHash reports whether the catalog or a withdrawal names the content.
 	IsKnownHash func(index.Hash) bool
 }
@@ -107,6 +113,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			writer.Header().Set("Cache-Control", "no-cache")
 			s.sendContent(writer, request, time.Time{}, bytes.NewReader(s.config.ReadState().Roster.EncodeWithdrawn()))
 		default:
+			s.config.ConfirmWithdrawals(request.Context())
 			s.serveTransfer(writer, request, requestPath)
 		}
 	}
@@ -127,7 +134,12 @@ func parseSource(remoteAddress string) netip.Addr {
 func (s *Server) serveFile(writer http.ResponseWriter, request *http.Request, requestPath string) {
 	// A recovery that ends during the lookups has still hidden the file from them.
 	wasRecovering := s.config.IsRecovering()
-	mayLackEntries := s.config.MayLackEntries()
+	lackedEntries, generation := s.config.MayLackEntries(), s.config.ReadState().Version().Generation
+	// A cut or a suspension may be undetected, and may have hidden a generation from the lookups.
+	mayLackEntries := func() bool {
+		return lackedEntries || !s.config.ConfirmGeneration(request.Context()) ||
+			s.config.ReadState().Version().Generation != generation
+	}
 	sendAbsence := func(mayExist bool) {
 		if mayExist || wasRecovering || s.config.IsRecovering() {
 			writer.Header().Set(index.PendingHeader, "1")
@@ -148,7 +160,7 @@ func (s *Server) serveFile(writer http.ResponseWriter, request *http.Request, re
 		}
 		// A retired mutable path would mix generations.
 		if !found || record.Retired && debian.IsIndexPath(requestPath) && !debian.IsByHashPath(requestPath) {
-			sendAbsence(debian.IsImmutablePath(requestPath) && mayLackEntries)
+			sendAbsence(debian.IsImmutablePath(requestPath) && mayLackEntries())
 			return
 		}
 		contentHash, modTime = record.SHA256, record.ModTime
@@ -161,13 +173,15 @@ func (s *Server) serveFile(writer http.ResponseWriter, request *http.Request, re
 		// Two versions can have the same Date, which is their modification time.
 		request.Header.Del("Range")
 	}
-	if file, found := s.config.Store.AcquireHash(contentHash); found {
+	if s.config.IsWithdrawn(contentHash) {
+		writer.WriteHeader(http.StatusNotFound)
+	} else if file, found := s.config.Store.AcquireHash(contentHash); found {
 		defer file.Release()
 		s.sendContent(writer, request, modTime, file.NewReader())
 	} else if pieceHashes, found := s.config.Store.LookupPieceHashes(contentHash); found {
 		s.sendContent(writer, request, modTime, bytes.NewReader(pieceHashes))
 	} else {
-		sendAbsence(s.config.ReportMissing(contentHash) || mayLackEntries && !s.config.IsKnownHash(contentHash))
+		sendAbsence(s.config.ReportMissing(contentHash) || !s.config.IsKnownHash(contentHash) && mayLackEntries())
 	}
 }
 
