@@ -80,14 +80,16 @@ func (o *origin) handlePublish(
 	return o.publishArchive(ctx, request, reportProgress)
 }
 
-func (o *origin) publishUpstream(ctx context.Context, archiveDirectory string, retainedSuites []string) error {
+func (o *origin) publishUpstream(
+	ctx context.Context, archiveDirectory string, retainedSuites, olderSuites []string,
+) error {
 	if err := o.updateUpstreamMirror(ctx); err != nil {
 		return fmt.Errorf("add the upstream to the mirrors: %w", err)
 	}
 	// The follower verifies each signature on arrival. With a keyring here, one suite that has the signature of a
 	// replaced key would block the others.
 	_, err := o.publishArchive(ctx, PublishRequest{
-		ArchiveDirectory: archiveDirectory, AllowExpired: retainedSuites, IsPartial: true,
+		ArchiveDirectory: archiveDirectory, AllowExpired: retainedSuites, AllowOlderDate: olderSuites, IsPartial: true,
 	}, func(control.Progress) {})
 	return err
 }

@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net/url"
@@ -46,9 +45,9 @@ type Config struct {
 	KeyringPath string
 	// Interval separates two checks of a suite.
 	Interval time.Duration
-	// Publish publishes archiveDirectory. It must accept retainedSuites even if they have expired since their arrival.
-	// Calls do not overlap.
-	Publish func(ctx context.Context, archiveDirectory string, retainedSuites []string) error
+	// Publish publishes archiveDirectory. It must accept retainedSuites even if they have expired since their arrival,
+	// and olderSuites even if their Date is before the published one. Calls do not overlap.
+	Publish func(ctx context.Context, archiveDirectory string, retainedSuites, olderSuites []string) error
 	Logger  *slog.Logger
 }
 
@@ -71,6 +70,7 @@ type Follower struct {
 
 // suiteRecord is a published release.
 type suiteRecord struct {
+	releaseNames
 	Date  time.Time `json:"date"`
 	Files fileSet   `json:"files"`
 }
@@ -126,6 +126,9 @@ func Open(config Config) (*Follower, error) {
 			s.record = suiteRecord{}
 			config.Logger.Warn("record of the suite is unreadable and is rebuilt", "suite", name, "error", err)
 		}
+		if s.record.releaseNames == (releaseNames{}) {
+			s.record.releaseNames = f.readPublishedNames(s)
+		}
 		f.suites = append(f.suites, s)
 	}
 	return f, nil
@@ -178,9 +181,10 @@ func (f *Follower) updateSuite(ctx context.Context, s *suite) error {
 	if err != nil {
 		return err
 	}
-	if release.Date.Before(s.record.Date) {
-		return fmt.Errorf("the release has the Date %s, and is older than the published one of %s",
-			release.Date.Format(time.RFC1123), s.record.Date.Format(time.RFC1123))
+	record := suiteRecord{releaseNames: release.names, Date: release.Date}
+	isCorrection, err := s.record.checkSuccessor(record, s.name)
+	if err != nil {
+		return err
 	}
 	if s.isPublishRequested.Swap(false) {
 		s.isConfirmed = false
@@ -192,16 +196,22 @@ func (f *Follower) updateSuite(ctx context.Context, s *suite) error {
 	if isPublished && f.objects.hasObjects(s.record.Files) {
 		return nil
 	}
-	files, err := f.downloadRelease(ctx, s, release)
-	if err != nil {
+	if record.Files, err = f.downloadRelease(ctx, s, release); err != nil {
 		return err
 	}
-	return f.publishSuite(ctx, s, suiteRecord{Date: release.Date, Files: files})
+	if mismatch := record.describeMismatch(s.name); mismatch != "" {
+		f.config.Logger.Warn(mismatch, "suite", s.name)
+	}
+	var olderSuites []string
+	if isCorrection {
+		olderSuites = []string{s.name}
+	}
+	return f.publishSuite(ctx, s, record, olderSuites)
 }
 
 // publishSuite publishes record beside the records of the other suites. After a refusal, s keeps its record, so the
 // other suites can still advance.
-func (f *Follower) publishSuite(ctx context.Context, s *suite, record suiteRecord) error {
+func (f *Follower) publishSuite(ctx context.Context, s *suite, record suiteRecord, olderSuites []string) error {
 	f.publishMutex.Lock()
 	defer f.publishMutex.Unlock()
 	files, jointFiles := fileSet{}, fileSet{}
@@ -220,8 +230,8 @@ func (f *Follower) publishSuite(ctx context.Context, s *suite, record suiteRecor
 	}
 	maps.Copy(files, record.Files)
 	maps.Copy(jointFiles, record.Files)
-	err := f.publishFiles(ctx, files, otherNames)
-	if err != nil && !maps.Equal(files, jointFiles) && f.publishFiles(ctx, jointFiles, otherNames) == nil {
+	err := f.publishFiles(ctx, files, otherNames, olderSuites)
+	if err != nil && !maps.Equal(files, jointFiles) && f.publishFiles(ctx, jointFiles, otherNames, olderSuites) == nil {
 		// After a restore, several records can be older than the generation, and then only advance together.
 		err = nil
 	}
@@ -246,7 +256,7 @@ func (f *Follower) publishSuite(ctx context.Context, s *suite, record suiteRecor
 }
 
 // publishFiles removes each copy that it finds damaged, so that the next attempt downloads it.
-func (f *Follower) publishFiles(ctx context.Context, files fileSet, retainedSuites []string) error {
+func (f *Follower) publishFiles(ctx context.Context, files fileSet, retainedSuites, olderSuites []string) error {
 	removeCorruptFiles := func(isSuspect func(filePath string) bool) {
 		for filePath, name := range files {
 			if isSuspect(filePath) && f.objects.removeIfCorrupt(name) {
@@ -261,7 +271,7 @@ func (f *Follower) publishFiles(ctx context.Context, files fileSet, retainedSuit
 	if err := f.objects.linkTree(f.ArchiveDirectory(), files); err != nil {
 		return err
 	}
-	err := f.config.Publish(ctx, f.ArchiveDirectory(), retainedSuites)
+	err := f.config.Publish(ctx, f.ArchiveDirectory(), retainedSuites, olderSuites)
 	if err != nil {
 		removeCorruptFiles(func(filePath string) bool { return strings.Contains(err.Error(), filePath) })
 	}

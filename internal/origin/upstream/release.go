@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path"
-	"slices"
 	"time"
 
 	"pkgswarm/internal/format/debian"
@@ -20,6 +19,7 @@ import (
 // signedRelease is a release of one suite whose signature is verified.
 type signedRelease struct {
 	*debian.Release
+	names releaseNames
 	// directory is the suite's archive path.
 	directory string
 	// contents maps the archive path of InRelease, or those of Release and Release.gpg, to the content.
@@ -35,7 +35,7 @@ func ReadKeyring(keyringPath string) (*aptkeyring.Keyring, error) {
 	return aptkeyring.Parse(keyringPath, content)
 }
 
-// fetchRelease returns the upstream's release of suiteName, if it is signed, of that suite, and valid now.
+// fetchRelease returns the upstream's release of suiteName, if it is signed and valid now.
 func (f *Follower) fetchRelease(ctx context.Context, suiteName string) (*signedRelease, error) {
 	release := &signedRelease{directory: path.Join(debian.DistsDirectory, suiteName), contents: map[string][]byte{}}
 	message, signature, err := f.fetchSignedMessage(ctx, release)
@@ -59,10 +59,7 @@ func (f *Follower) fetchRelease(ctx context.Context, suiteName string) (*signedR
 	if err != nil {
 		return nil, err
 	}
-	if !isNamed(identity, suiteName) {
-		return nil, fmt.Errorf("the release is of another suite: it has Suite %q and Codename %q",
-			identity.Suite, identity.Codename)
-	}
+	release.names = releaseNames{identity.Suite, identity.Codename}
 	// As warnings, the defects lack the remedies, which only the archive's owner has.
 	defects, _ := policy.DateRules{AllowExpired: []string{suiteName}}.CheckValidityPeriods(
 		map[string]*debian.Release{path.Join(release.directory, "Release"): release.Release},
@@ -71,13 +68,6 @@ func (f *Follower) fetchRelease(ctx context.Context, suiteName string) (*signedR
 		return nil, fmt.Errorf("the release has expired or has an invalid date: %s", defects[0])
 	}
 	return release, nil
-}
-
-// isNamed reports whether identity has no name, or that of suiteName. Like apt, it accepts "a" for "a/updates".
-func isNamed(identity debian.ReleaseIdentity, suiteName string) bool {
-	names := []string{identity.Suite, identity.Codename}
-	return identity.Suite+identity.Codename == "" || slices.Contains(names, suiteName) ||
-		slices.Contains(names, path.Dir(suiteName))
 }
 
 // fetchSignedMessage sets release.contents.

@@ -71,6 +71,9 @@ func (f *Follower) CheckSuites() (findings []monitoring.Finding) {
 			}
 		case !s.hasAttempted:
 			finding.Message, finding.Fix = s.name+": the first check is running", "wait"
+		case s.record.describeMismatch(s.name) != "":
+			finding.Message = s.name + ": " + s.record.describeMismatch(s.name)
+			finding.Fix = "check that the upstream has the expected suite there"
 		default:
 			finding.Severity = monitoring.OK
 			finding.Message = fmt.Sprintf("%s: the release of %s is published; last checked at %s",
