@@ -41,6 +41,20 @@ func (l Lists) LocateList(releasePath string) string {
 	return filepath.Join(l.Directory, filepath.Base(releasePath))
 }
 
+// IsSigned reports whether apt has verified the signature of the suite's present lists.
+func (l Lists) IsSigned(releasePath string) bool {
+	prefix := l.LocateList(CutReleaseName(releasePath))
+	return slices.ContainsFunc([]string{"InRelease", "Release.gpg"}, func(name string) bool {
+		_, err := os.Stat(prefix + name)
+		return err == nil
+	})
+}
+
+// CutReleaseName returns releasePath up to its last underscore. The paths of the suite's other lists start with that.
+func CutReleaseName(releasePath string) string {
+	return releasePath[:strings.LastIndexByte(releasePath, '_')+1]
+}
+
 func (l Lists) locateRecord(releasePath string) string {
 	return filepath.Join(l.Directory, aheadRecordPrefix+filepath.Base(releasePath))
 }

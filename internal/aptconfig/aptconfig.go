@@ -16,6 +16,7 @@ import (
 const (
 	gatewayName        = "Gateway"
 	archiveURLsName    = "Archive-URLs"
+	namedURLsName      = "Named-URLs"
 	stateDirectoryName = "State-Directory"
 )
 
@@ -96,6 +97,7 @@ func (c Configuration) lookupSettings(archiveName string) Settings {
 		Name:           archiveName,
 		GatewayAddress: c.Lookup(formatSettingKey(archiveName, gatewayName)),
 		ArchiveURLs:    strings.Fields(c.Lookup(formatSettingKey(archiveName, archiveURLsName))),
+		NamedURLs:      slices.Collect(strings.FieldsSeq(c.Lookup(formatSettingKey(archiveName, namedURLsName)))),
 		StateDirectory: c.Lookup(formatSettingKey(archiveName, stateDirectoryName)),
 	}
 }
@@ -107,6 +109,9 @@ type Settings struct {
 	// GatewayAddress is the peer's HOST:PORT.
 	GatewayAddress string
 	ArchiveURLs    ArchiveURLs
+	// NamedURLs has those ArchiveURLs that the machine's owner has named. The others may come from the swarm's roster,
+	// so their sources get only release files with a valid signature.
+	NamedURLs ArchiveURLs
 	// StateDirectory is the peer's. The method reads the hold and the withdrawals there.
 	StateDirectory string
 }
@@ -132,8 +137,11 @@ func (a ArchiveURLs) FindPath(repositoryURI, uri string) (archivePath string, is
 	if a.ContainsSource(repositoryURI) {
 		baseURIs = ListLocations(repositoryURI)
 	}
-	if repositoryURI == "" || strings.HasPrefix(repositoryURI, "mirror") {
-		// apt names no source for a source package, and a remote mirror list is known only by its redirects.
+	if repositoryURI == "" { // apt names no source for a source package.
+		for _, archiveURL := range a {
+			baseURIs = append(baseURIs, ListLocations(archiveURL)...)
+		}
+	} else if strings.HasPrefix(repositoryURI, "mirror") { // A remote mirror list is known only by its redirects.
 		baseURIs = append(baseURIs, a...)
 	}
 	for _, baseURI := range baseURIs {

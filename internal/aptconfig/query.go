@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -50,26 +49,6 @@ func (s System) ListIndexTargets(ctx context.Context) ([]IndexTarget, error) {
 		}
 	}
 	return targets, err
-}
-
-// ListSourceURIs returns the URI of each source in the files that c names. It reads no package list.
-func (c Configuration) ListSourceURIs(ctx context.Context) (uris []string, err error) {
-	arguments := []string{
-		"indextargets", "--no-release-info", "--format=$(REPO_URI)",
-		"--option=Dir::State::lists=" + os.DevNull, "--option=Dir::State::status=" + os.DevNull,
-		"--option=Dir::Cache::pkgcache=", "--option=Dir::Cache::srcpkgcache=",
-	}
-	for _, name := range []string{"Dir", "Dir::Etc", "Dir::Etc::sourcelist", "Dir::Etc::sourceparts"} {
-		arguments = append(arguments, "--option="+name+"="+c.Lookup(name))
-	}
-	// runQuery needs /proc, which a chroot may lack. indextargets takes no lock, writes no log and runs no hook.
-	lines, err := readOutputLines(exec.CommandContext(ctx, "apt-get", arguments...))
-	for _, uri := range lines {
-		if uri != "" && !slices.Contains(uris, uri) {
-			uris = append(uris, uri)
-		}
-	}
-	return uris, err
 }
 
 // ListUpgradeURIs returns what "apt full-upgrade" would download if its package lists were those in listsPath,

@@ -72,19 +72,26 @@ func (s System) formatSettings(programPath string, archives []Settings) (string,
 		if err != nil || parsed.Host != address || parsed.Hostname() == "" || parsed.Port() == "" {
 			return "", fmt.Errorf("gateway address %q: expected HOST:PORT", address)
 		}
-		var archiveURLs []string
-		for _, archiveURL := range archive.ArchiveURLs {
-			archiveURLs = append(archiveURLs, RemoveCredentials(archiveURL)) // The file is world-readable.
-		}
-		slices.Sort(archiveURLs)
-		for _, value := range append([]string{s.Root, programPath, address, archive.StateDirectory}, archiveURLs...) {
+		archiveURLs, namedURLs := formatURLs(archive.ArchiveURLs), formatURLs(archive.NamedURLs)
+		for _, value := range []string{s.Root, programPath, address, archive.StateDirectory, archiveURLs, namedURLs} {
 			if strings.ContainsAny(value, "'\"\n") {
 				return "", fmt.Errorf("%q: apt's configuration cannot hold a quote or a newline", value)
 			}
 		}
 		addSetting(formatSettingKey(archive.Name, gatewayName), address)
-		addSetting(formatSettingKey(archive.Name, archiveURLsName), strings.Join(slices.Compact(archiveURLs), " "))
+		addSetting(formatSettingKey(archive.Name, archiveURLsName), archiveURLs)
+		addSetting(formatSettingKey(archive.Name, namedURLsName), namedURLs)
 		addSetting(formatSettingKey(archive.Name, stateDirectoryName), archive.StateDirectory)
 	}
 	return content, nil
+}
+
+// formatURLs returns the value of a setting with urls. It has no credentials, because the file is world-readable.
+func formatURLs(urls ArchiveURLs) string {
+	var words []string
+	for _, archiveURL := range urls {
+		words = append(words, RemoveCredentials(archiveURL))
+	}
+	slices.Sort(words)
+	return strings.Join(slices.Compact(words), " ")
 }

@@ -30,6 +30,7 @@ type releaseRequest struct {
 
 // startRelease requests the release file d from the peer and from apt's mirror, concurrently.
 func (m *method) startRelease(d *download) {
+	rememberKeyring(d)
 	d.release = &releaseRequest{peerEvents: make(chan event, 1)}
 	mirrorResults := make(chan child.Message, 1)
 	fetchFirstResult := func() child.Message { return <-mirrorResults }
@@ -46,7 +47,11 @@ func (m *method) startRelease(d *download) {
 		peerEvent := <-d.release.peerEvents
 		switch {
 		case peerEvent == eventDelivered && m.gateway.isPeerOnHold.Load():
-			m.deliverPeerRelease(d)
+			if m.isAuthentic(d) {
+				m.deliverPeerRelease(d)
+			} else if os.Remove(d.outputPath() + peerSuffix); !m.refuseHeld(d, "") {
+				m.deliverMirrorRelease(d, eventFailed, fetchFirstResult())
+			}
 		case peerEvent == eventAnswered, peerEvent != eventDelivered && m.refuseHeld(d, ""):
 		case peerEvent == eventDelivered, peerEvent == eventDeferred:
 			m.selectRelease(d, peerEvent, fetchFirstResult())
@@ -103,9 +108,11 @@ func (m *method) selectRelease(d *download, peerEvent event, firstResult child.M
 		return
 	case peerEvent != eventDelivered:
 	case hasMirrorFailed:
-		usesPeer = d.position != positionBeforeAlternate
+		present := readRelease(m.lists.LocateList(d.outputPath()))
+		usesPeer = d.position != positionBeforeAlternate && m.isAuthentic(d) &&
+			(present.TextHash == "" || present.IsSameSuite(readRelease(d.outputPath()+peerSuffix)))
 	case isLaterVersion(readRelease(d.outputPath()+peerSuffix), mirrorRelease):
-		usesPeer = m.mayBeAhead(d)
+		usesPeer = m.isAuthentic(d) && m.mayBeAhead(d)
 	}
 	if usesPeer {
 		// The update must not fail for the record, which serves only later commands.
@@ -177,6 +184,9 @@ func (m *method) fetchDetachedRelease(d *download) debian.ReleaseIdentity {
 
 func (m *method) deliverPeerRelease(d *download) {
 	os.Remove(d.outputPath() + mirrorSuffix)
+	// apt sends this time in If-Modified-Since, so a later one than the signed Date would hide the mirror's updates.
+	signedTime := cmp.Or(readRelease(d.outputPath()+peerSuffix).Date, time.Unix(1, 0))
+	_ = os.Chtimes(d.outputPath()+peerSuffix, signedTime, signedTime) // If the file is gone, the rename fails.
 	m.servedSignatures.Store(d.Path+".gpg", d.release.signature)
 	m.sendToApt(d, m.moveRelease(d, d.peerResult))
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -42,9 +43,10 @@ func newAptEnableCommand() *cobra.Command {
 		Long: `Make apt ask the peer for the distribution's files first, and its mirror second.
 A source belongs to the distribution if its URI, or an entry of its mirror list,
 is the swarm's origin or one of its mirrors, or is given with --archive-url.
-The sources do not change. Running the command again keeps the earlier URLs and
-the settings that are not given. Each further archive needs a --name and its own
-peer.`,
+A source with trusted=yes needs --archive-url, because the swarm then decides
+what apt installs from it. The sources do not change. Running the command again
+keeps the earlier URLs and the settings that are not given. Each further archive
+needs a --name and its own peer.`,
 		Args: cobra.NoArgs,
 	}
 	options := addAptEnableFlags(command)
@@ -72,13 +74,18 @@ peer.`,
 type aptEnableOptions struct {
 	resolveSystem                  func() (aptconfig.System, error)
 	name                           *archiveName
-	archiveURLs                    *[]string
+	archiveURLs, rosterURLs        *[]string
 	gatewayAddress, stateDirectory *string
 }
 
 func addAptEnableFlags(command *cobra.Command) aptEnableOptions {
+	const rosterURLFlag = "roster-url"
 	flags := command.Flags()
+	rosterURLs := flags.StringArray(rosterURLFlag, nil,
+		"like --archive-url, for a `URL` that the package's scripts keep and that the owner may not have named")
+	flags.Lookup(rosterURLFlag).Hidden = true
 	return aptEnableOptions{
+		rosterURLs:    rosterURLs,
 		resolveSystem: addAptRootFlag(command),
 		name:          addNameFlag(command),
 		archiveURLs: flags.StringArray("archive-url", nil,
@@ -123,14 +130,20 @@ func (o aptEnableOptions) planChange(
 	if err != nil {
 		return aptChange{}, err
 	}
-	addedURLs, swarm, err := selectArchiveURLs(state, *o.archiveURLs, loadSwarm)
+	unverifiedURIs, err := system.ListUnverifiedSources(command.Context())
+	if err != nil {
+		return aptChange{}, err
+	}
+	addedURLs, swarm, err := selectArchiveURLs(
+		state, slices.Concat(*o.archiveURLs, *o.rosterURLs), unverifiedURIs, loadSwarm)
 	if err != nil {
 		return aptChange{}, err
 	}
 	settings.ArchiveURLs = slices.Concat(state.ArchiveURLs, addedURLs)
+	settings.NamedURLs = slices.Concat(state.NamedURLs, *o.archiveURLs)
 	change := aptChange{
 		previous: state, previousOverrides: aptprotocol.ReadOverrides(system.LocateCopy()),
-		settings: settings, addedURLs: addedURLs, swarm: swarm,
+		settings: settings, addedURLs: addedURLs, swarm: swarm, unverifiedURIs: unverifiedURIs,
 		overrides: aptprotocol.CopyOverrides(command.Context(), settings, aptconfig.Configuration{}.PeerTimeout()),
 	}
 	if err := change.checkOtherArchives(system); err != nil {
@@ -139,24 +152,43 @@ func (o aptEnableOptions) planChange(
 	return change, change.checkSingleArchive(command.Context())
 }
 
-// selectArchiveURLs returns archiveURLs, or else the result of loadSwarm and its servers.
+// selectArchiveURLs returns archiveURLs, or else the result of loadSwarm and its servers. It omits the servers that
+// are one of the sources unverifiedURIs, because the swarm's key would decide what apt installs from such a source.
 func selectArchiveURLs(
-	state aptconfig.State, archiveURLs []string, loadSwarm func() (*index.Swarm, error),
+	state aptconfig.State, archiveURLs, unverifiedURIs []string, loadSwarm func() (*index.Swarm, error),
 ) (selectedURLs []string, swarm *index.Swarm, err error) {
 	isEnabled := len(state.ArchiveURLs) > 0
 	if len(archiveURLs) == 0 {
 		if swarm, err = loadSwarm(); err == nil {
-			archiveURLs = index.SelectValidURLs(slices.Concat(swarm.Roster.Mirrors, []string{swarm.Roster.OriginURL}))
+			archiveURLs = slices.DeleteFunc(listRosterURLs(swarm), func(serverURL string) bool {
+				return slices.ContainsFunc(unverifiedURIs, aptconfig.ArchiveURLs{serverURL}.ContainsSource)
+			})
 		} else if !isEnabled {
 			return nil, nil, err
 		}
 	}
 	if !isEnabled && len(state.SelectSources(archiveURLs)) == 0 {
+		if sourceURIs := state.SelectSources(listRosterURLs(swarm)); len(sourceURIs) > 0 {
+			return nil, nil, errors.New(describeUnverifiedSource(sourceURIs[0]))
+		}
 		return nil, nil,
 			fmt.Errorf("none of apt's sources %v is one of %v: name the distribution's source with --archive-url",
 				state.SourceURIs, archiveURLs)
 	}
 	return archiveURLs, swarm, nil
+}
+
+// listRosterURLs returns the mirrors and the origin of swarm, which may be nil.
+func listRosterURLs(swarm *index.Swarm) aptconfig.ArchiveURLs {
+	if swarm == nil {
+		return nil
+	}
+	return slices.Concat(swarm.Roster.Mirrors, []string{swarm.Roster.OriginURL})
+}
+
+func describeUnverifiedSource(uri string) string {
+	return uri + " has trusted=yes, so apt would install whatever the swarm sends; " +
+		"to allow that, name this source with --archive-url"
 }
 
 func enableApt(command *cobra.Command, system aptconfig.System, change aptChange) error {
@@ -175,6 +207,11 @@ func enableApt(command *cobra.Command, system aptconfig.System, change aptChange
 	state, err := system.ReadState(command.Context())
 	for _, uri := range state.SelectSources(state.ArchiveURLs) {
 		fmt.Fprintf(command.OutOrStdout(), "%s uses the gateway at %s\n", uri, state.GatewayAddress)
+	}
+	for _, uri := range state.SelectSources(slices.Concat(state.ArchiveURLs, listRosterURLs(change.swarm))) {
+		if slices.Contains(change.unverifiedURIs, uri) && !state.NamedURLs.ContainsSource(uri) {
+			fmt.Fprintln(command.ErrOrStderr(), "warning:", describeUnverifiedSource(uri))
+		}
 	}
 	return err
 }
@@ -219,7 +256,14 @@ func disableApt(command *cobra.Command, system aptconfig.System, includesAll boo
 	if err != nil {
 		return err
 	}
-	if hasRemoved, err := system.LocateLists(ctx, aptprotocol.ReadMirrorList).RemoveAhead(); err != nil {
+	// A running update still uses pkgswarm, and may commit lists that are ahead.
+	lists := system.LocateLists(ctx, aptprotocol.ReadMirrorList)
+	unlock, err := lists.Lock(ctx, func() { fmt.Fprintln(output, "waiting for the running update of apt") })
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if hasRemoved, err := lists.RemoveAhead(); err != nil {
 		return err
 	} else if hasRemoved {
 		fmt.Fprintln(output, "deleted the package lists that were ahead of the mirror; run 'apt update'")

@@ -22,6 +22,8 @@ type aptChange struct {
 	// addedURLs are the URLs that the command names. swarm is nil unless they come from a swarm file.
 	addedURLs []string
 	swarm     *index.Swarm
+	// unverifiedURIs lists the sources with trusted=yes.
+	unverifiedURIs []string
 }
 
 // checkOtherArchives returns an error if the changed archive would share a peer, a swarm or a source with another.

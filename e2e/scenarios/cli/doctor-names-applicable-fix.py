@@ -30,7 +30,7 @@ def check_promise():
         if node is not peer and "--stopped-origin" in sys.argv:
             node.stop_process()
         if node is peer:
-            root.run_pkgswarm(cluster.binary_path, "enable", "--swarm", cluster.swarm_path, "--gateway", peer.http_address,
+            root.run_pkgswarm(cluster.binary_path, "enable", "--archive-url", cluster.mirror.url, "--gateway", peer.http_address,
                               "--state-directory", peer.state_directory).check_returncode()
         report = subprocess.run([cluster.binary_path, "doctor", "--apt-root", root.directory, "--state-directory", node.state_directory],
                                 text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,

@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 from typing import NamedTuple, Self
 
+from lib.archive import RELEASE_PATH, SigningKey
 from lib.check import wait_until
 from lib.cluster import Cluster
 from lib.process import CommandResult, run_command
@@ -83,6 +84,18 @@ class DebianRoot:
         return process
 
     def configure_swarm(self, cluster: Cluster) -> None:
-        assert cluster.mirror, "the cluster has no mirror"
         run_command("install", "-D", "-m", "644", cluster.swarm_path, self.directory / "etc/pkgswarm/swarm.toml")
-        self.run_shell(f"rm -f /etc/apt/sources.list.d/*; echo 'deb [trusted=yes] {cluster.mirror.url} stable main' >/etc/apt/sources.list").check_returncode()
+        self.run_shell("rm -f /etc/apt/sources.list /etc/apt/sources.list.d/*").check_returncode()
+        self.add_source(cluster)
+
+    def add_source(self, cluster: Cluster) -> None:
+        """Signs the cluster's suite from now on, because only a signed source belongs to the archive without --archive-url."""
+        assert cluster.mirror, "the cluster has no mirror"
+        if not cluster.signing_key:
+            cluster.signing_key = SigningKey(cluster.directory)
+            if (cluster.archive_directory / RELEASE_PATH).exists():
+                cluster.signing_key.sign_suite(cluster.archive_directory)
+                cluster.publish_suite()
+        keyring_path = f"/usr/share/keyrings/{cluster.directory.name}.gpg"
+        run_command("install", "-D", "-m", "644", cluster.signing_key.keyring_path, f"{self.directory}{keyring_path}")
+        self.run_shell(f"echo 'deb [signed-by={keyring_path}] {cluster.mirror.url} stable main' >>/etc/apt/sources.list").check_returncode()

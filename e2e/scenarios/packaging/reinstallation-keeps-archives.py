@@ -22,7 +22,8 @@ def check_promise():
 
             root.configure_swarm(cluster)
             installation, join = f"dpkg --install {root.add_package()}", f"echo yes | pkgswarm join {company.origin.url} --name company"
-            run_shell(f"echo 'deb [trusted=yes] {company.mirror.url} stable main' >>/etc/apt/sources.list; {installation}; {join}")
+            root.add_source(company)
+            run_shell(f"{installation}; {join}")
             read_settings, failures = "cat /etc/apt/apt.conf.d/00-pkgswarm", []
             for change in "true", "pkgswarm apt enable":
                 expected = run_shell(f"{change} >&2; {read_settings}")

@@ -14,10 +14,10 @@ from lib.process import format_output
 def check_promise():
     with create_cluster() as cluster:
         cluster.initialize_swarm()
-        cluster.write_archive([("hello", "1", 5000)], cluster.mirror_directory)
         with DebianRoot(cluster.directory) as root:
             package_path, released_path = root.add_package(), root.add_package(PREVIOUS_RELEASE)
             root.configure_swarm(cluster)
+            cluster.write_archive([("hello", "1", 5000)], cluster.mirror_directory)
             root.run_shell(f"""dpkg --install {package_path}; pkgswarm apt enable; apt-get update --error-on=any
             dpkg {'--install' if IS_CONTROL else '--unpack'} {package_path}; dpkg --install {released_path}""").check_returncode()
             result = root.run_shell("apt-get update; apt-cache show hello")

@@ -1,0 +1,68 @@
+package aptconfig
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+)
+
+// querySources returns a line in format for each index of the sources in the files that c names, without duplicates.
+// It reads the package lists in listsDirectory.
+func (c Configuration) querySources(
+	ctx context.Context, listsDirectory, format string, arguments ...string,
+) ([]string, error) {
+	arguments = append(arguments, "indextargets", "--format="+format,
+		"--option=Dir::State::lists="+listsDirectory, "--option=Dir::State::status="+os.DevNull,
+		"--option=Dir::Cache::pkgcache=", "--option=Dir::Cache::srcpkgcache=")
+	for _, name := range []string{"Dir", "Dir::Etc", "Dir::Etc::sourcelist", "Dir::Etc::sourceparts"} {
+		arguments = append(arguments, "--option="+name+"="+c.Lookup(name))
+	}
+	// runQuery needs /proc, which a chroot may lack. indextargets takes no lock, writes no log and runs no hook.
+	lines, err := readOutputLines(exec.CommandContext(ctx, "apt-get", arguments...))
+	slices.Sort(lines)
+	return slices.DeleteFunc(slices.Compact(lines), func(line string) bool { return line == "" }), err
+}
+
+// ListSourceURIs returns the URI of each source in the files that c names. It reads no package list.
+func (c Configuration) ListSourceURIs(ctx context.Context) ([]string, error) {
+	return c.querySources(ctx, os.DevNull, "$(REPO_URI)", "--no-release-info")
+}
+
+// ListSelectedLists returns the uncompressed name of each list that the sources select. It reads no package list.
+func (c Configuration) ListSelectedLists(ctx context.Context) (names []string, err error) {
+	paths, err := c.querySources(ctx, os.DevNull, "$(FILENAME)", "--no-release-info")
+	for _, path := range paths {
+		names = append(names, path[strings.LastIndexByte(path, '/')+1:])
+	}
+	return names, err
+}
+
+// ListUnverifiedSources returns the URI of each source with trusted=yes, without credentials. apt reports the trust
+// only of a source that has lists, and trusts any that has a signature, so it gets empty lists without one.
+func (s System) ListUnverifiedSources(ctx context.Context) (uris []string, err error) {
+	targets, err := s.ListIndexTargets(ctx)
+	if err != nil {
+		return nil, err
+	}
+	listsDirectory, err := os.MkdirTemp("", "pkgswarm-lists-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(listsDirectory)
+	for _, target := range targets {
+		if err := os.WriteFile(Lists{Directory: listsDirectory}.LocateList(target.ListPath), nil, 0o600); err != nil {
+			return nil, err
+		}
+	}
+	lines, err := s.runQuery(ctx, "apt-get", "indextargets", "--format=$(TRUSTED) $(REPO_URI)",
+		"--option=Dir::State::lists="+listsDirectory, "--option=Dir::State::status="+os.DevNull)
+	for _, line := range lines {
+		if uri, isTrusted := strings.CutPrefix(line, "yes "); isTrusted {
+			uris = append(uris, RemoveCredentials(uri))
+		}
+	}
+	slices.Sort(uris)
+	return slices.Compact(uris), err
+}

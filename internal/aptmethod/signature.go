@@ -1,0 +1,84 @@
+package aptmethod
+
+import (
+	"bytes"
+	"net/url"
+	"os"
+	"path"
+	"path/filepath"
+	"sync"
+
+	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/foreignfile"
+)
+
+// sqvPath is the program that apt 3 prefers to gpgv.
+const sqvPath = "/usr/bin/sqv"
+
+// sourceKeyrings maps the common prefix of a suite's output paths to its Signed-By option. apt sends that with the
+// request for InRelease, and not with the one for Release.
+var sourceKeyrings sync.Map
+
+func rememberKeyring(d *download) {
+	sourceKeyrings.LoadOrStore(aptconfig.CutReleaseName(d.outputPath()), d.acquire.LookupValue("Signed-By"))
+}
+
+// isAuthentic reports whether the peer's release file d may decide what apt installs. It needs a signature that
+// apt accepts for this source, unless the machine's owner has named the source and apt has found it unsigned.
+func (m *method) isAuthentic(d *download) bool {
+	peerPath := d.outputPath() + peerSuffix
+	content, _ := os.ReadFile(peerPath)
+	if present, err := os.ReadFile(m.lists.LocateList(d.outputPath())); err == nil && bytes.Equal(present, content) {
+		return true
+	}
+	_, isNamed := m.settings.NamedURLs.FindPath(d.repositoryURI(), d.uri())
+	// apt rejects an unsigned file by itself unless the source has trusted=yes, so this only chooses the better file.
+	mayBeUnsigned := isNamed && !m.lists.IsSigned(d.outputPath())
+	return m.verifyRelease(d, peerPath, d.release.signature) ||
+		mayBeUnsigned && !m.verifyRelease(d, d.outputPath()+mirrorSuffix, nil)
+}
+
+// verifyRelease reports whether apt's own method accepts the signature of the version of d at releasePath.
+// A Release file needs detachedSignature.
+func (m *method) verifyRelease(d *download, releasePath string, detachedSignature []byte) bool {
+	if _, err := os.Stat(releasePath); err != nil {
+		return false
+	}
+	signaturePath := releasePath
+	if path.Base(d.uri()) == "Release" {
+		signaturePath += ".gpg"
+		defer os.Remove(signaturePath)
+		if len(detachedSignature) == 0 || foreignfile.WriteFile(signaturePath, detachedSignature, 0o644) != nil {
+			return false
+		}
+	}
+	scheme := selectVerifier(m.configuration)
+	process, err := child.StartProcess(m.configuration, scheme)
+	if err != nil {
+		return false
+	}
+	defer process.Stop()
+	keyring, _ := sourceKeyrings.Load(aptconfig.CutReleaseName(d.outputPath()))
+	acquire := child.NewMessage(child.StatusAcquire, scheme+":"+(&url.URL{Path: signaturePath}).EscapedPath()).
+		WithHeader("Filename", releasePath).ReplaceHeader("Signed-By", keyring.(string))
+	input := child.Writer{Output: process.Input}
+	input.WriteMessage(m.firstMessage)
+	input.WriteMessage(acquire)
+	for {
+		received, err := child.ReadMessage(process.Output)
+		if err != nil || received.IsResult() {
+			return received.HasStatus(child.StatusDone)
+		}
+	}
+}
+
+// selectVerifier returns the method with which apt verifies signatures.
+func selectVerifier(configuration aptconfig.Configuration) string {
+	_, methodError := os.Stat(filepath.Join(configuration.Lookup("Dir::Bin::Methods"), "sqv"))
+	_, programError := os.Stat(sqvPath)
+	if methodError == nil && programError == nil && configuration.Lookup("APT::Key::GPGVCommand") == "" {
+		return "sqv"
+	}
+	return "gpgv"
+}
