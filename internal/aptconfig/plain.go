@@ -2,7 +2,6 @@ package aptconfig
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -13,9 +12,12 @@ import (
 const (
 	// PlainListName is the name of the index in which an archive signs the plain form of each package.
 	PlainListName = "Plain-Hashes"
-	// PlainRecordSuffix follows a package's name in the partial directory of apt's cache. That file exists while the
-	// cache has the plain form, and holds the hash of the published file.
-	PlainRecordSuffix = ".published-sha256"
+	// plainSuffix ends the name of a plain package, in the partial directory of apt's cache.
+	plainSuffix = ".plain.deb"
+	// LegacyPlainSuffix follows apt's name for a package whose plain form release 0.3.0 has left in that directory.
+	// That release also left a record with LegacyRecordSuffix, and a link in the cache itself.
+	LegacyPlainSuffix  = ".plain"
+	LegacyRecordSuffix = ".published-sha256"
 
 	plainListKey = "Acquire::IndexTargets::deb::" + PlainListName
 )
@@ -38,10 +40,22 @@ var installationCommands = []string{
 // volatileSourcePattern matches the name of a file that apt takes for a source of packages.
 var volatileSourcePattern = regexp.MustCompile(`\.(deb|ddeb|changes)\b`)
 
-// AllowsPlainPackages reports whether the running apt installs what it downloads at once, and keeps none of it.
+// FormatPlainPath returns the location of the plain form of the package that apt expects at outputPath. The name has
+// the hash of the published file, so that a hook needs no other file to check it for a withdrawal.
+func FormatPlainPath(outputPath, publishedHash string) string {
+	return strings.TrimSuffix(outputPath, ".deb") + "." + publishedHash + plainSuffix
+}
+
+func (c Configuration) isFalse(name string) bool {
+	return slices.Contains(falseValues, strings.ToLower(c.Lookup(name)))
+}
+
+// KeepsDownloads reports whether the running apt leaves what it downloads in its cache, as apt-get does by default.
+func (c Configuration) KeepsDownloads() bool { return !c.isFalse("APT::Keep-Downloaded-Packages") }
+
+// AllowsPlainPackages reports whether the running apt installs what it downloads at once, and runs the hook that
+// deletes the plain packages.
 func (c Configuration) AllowsPlainPackages() bool {
-	isFalse := func(name string) bool { return slices.Contains(falseValues, strings.ToLower(c.Lookup(name))) }
-	const keepKey = "APT::Keep-Downloaded-Packages"
 	isInstallation := slices.ContainsFunc(strings.Fields(c.Lookup("CommandLine::AsString")), func(word string) bool {
 		return slices.Contains(installationCommands, word)
 	})
@@ -49,24 +63,39 @@ func (c Configuration) AllowsPlainPackages() bool {
 	if volatileSourcePattern.MatchString(c.Lookup("CommandLine::AsString")) || c.Lookup("APT::Sources::With::") != "" {
 		return false
 	}
-	// The hook after dpkg gets no configuration, so it knows only the default directory.
-	defaultCache := filepath.Join(c.Lookup("Dir"), cacheDirectory, "archives")
+	// The hook gets no configuration, so it knows only the default cache of the system that has the launchers.
+	isDefaultCache := slices.ContainsFunc(schemes, func(scheme string) bool {
+		root, isLauncher := strings.CutSuffix(c.Lookup(formatMethodKey(scheme)), launcherDirectory+"/"+scheme)
+		return isLauncher && filepath.Clean(c.ArchivesDirectory()) == filepath.Join(root, cacheDirectory, "archives")
+	})
 	return (c.Lookup("Binary") == "apt" || c.Lookup("Binary") == "apt-get") && isInstallation &&
-		!c.IsDownloadCommand() &&
-		c.Lookup(plainListKey+"::MetaKey") != "" && !isFalse(plainListKey+"::DefaultEnabled") &&
-		(c.Lookup(keepKey) == "" || isFalse(keepKey)) && filepath.Clean(c.ArchivesDirectory()) == defaultCache
+		!c.IsDownloadCommand() && isDefaultCache &&
+		c.Lookup(plainListKey+"::MetaKey") != "" && !c.isFalse(plainListKey+"::DefaultEnabled")
 }
 
-// removePlainPackages runs the hook that deletes the plain packages, unless apt has locked its cache: that apt may
-// still pass them to dpkg. A failure leaves them to "apt clean".
+// removePlainPackages deletes the plain packages, unless apt has locked its cache: that apt may still pass them to
+// dpkg. A failure leaves them to "apt clean".
 func (s System) removePlainPackages() {
-	lockFile, err := os.OpenFile(s.resolvePath(cacheDirectory, "archives", "lock"), os.O_RDWR, 0)
+	archivesPath := s.resolvePath(cacheDirectory, "archives")
+	lockFile, err := os.OpenFile(filepath.Join(archivesPath, "lock"), os.O_RDWR, 0)
 	if err != nil {
 		return
 	}
 	defer lockFile.Close()
-	if syscall.FcntlFlock(lockFile.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}) == nil {
-		_ = exec.Command(s.resolvePath(launcherDirectory, cleanupHookName)).Run()
+	if syscall.FcntlFlock(lockFile.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}) != nil {
+		return
+	}
+	for _, path := range listDirectory(filepath.Join(archivesPath, "partial")) {
+		if outputPath, isLegacy := strings.CutSuffix(path, LegacyPlainSuffix); isLegacy {
+			cachedPath := filepath.Join(archivesPath, filepath.Base(outputPath))
+			info, _ := os.Lstat(path)
+			if cachedInfo, _ := os.Lstat(cachedPath); os.SameFile(info, cachedInfo) {
+				os.Remove(cachedPath)
+			}
+			_ = removeInOrder(outputPath+LegacyRecordSuffix, path)
+		} else if strings.HasSuffix(path, plainSuffix) {
+			os.Remove(path)
+		}
 	}
 }
 

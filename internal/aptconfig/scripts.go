@@ -77,7 +77,9 @@ func (s System) writeScripts(programPath string, archives []Settings) error {
 			"@SCRIPT_DIRECTORY@", s.resolvePath(launcherDirectory),
 			"@CACHE_DIRECTORY@", s.resolvePath(cacheDirectory), "@LIST_URLS@", listURLsName,
 			"@WITHDRAWN_LIST@", WithdrawnListName, "@HOLD_MARKER@", HoldMarkerName,
-			"@RECORD_SUFFIX@", PlainRecordSuffix,
+			"@PLAIN_SUFFIX@", plainSuffix, "@LEGACY_PLAIN_SUFFIX@", LegacyPlainSuffix,
+			"@LEGACY_RECORD_SUFFIX@", LegacyRecordSuffix, "@DPKG_DIRECTORY@", s.resolvePath(dpkgStatusPath, ".."),
+			"@LISTS_DIRECTORY@", s.resolvePath(listsDirectory), "@PLAIN_LIST@", PlainListName,
 			"@SCHEME@", method.scheme, "@PRINT_CAPABILITIES@", printCapabilities,
 		).Replace(template)
 		return writePublicFile(s.resolvePath(launcherDirectory, name), script, 0o755)

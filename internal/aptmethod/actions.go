@@ -172,6 +172,7 @@ func (m *method) refuseWithdrawn(d *download, contentPath string) bool {
 
 func (m *method) reportWithdrawal(d *download, reason string) {
 	d.removeOutput()
+	d.plainFile().Remove()
 	m.sendToApt(d, newFailure(d.uri(), "pkgswarm: "+aptprotocol.WithdrawnError{Reason: reason}.Error()))
 }
 
@@ -193,7 +194,7 @@ func (m *method) refuseHeld(d *download, contentPath string) bool {
 // sendToApt sends message, which is about d, under the URI that apt knows.
 func (m *method) sendToApt(d *download, message child.Message) {
 	if d.isPlainList() {
-		message = d.maskListFailure(message)
+		message = m.maskListFailure(d, message)
 	}
 	if message.LookupValue("URI") != d.aptURI {
 		message = message.ReplaceHeader("URI", d.aptURI)

@@ -16,9 +16,7 @@ import (
 	"syscall"
 
 	"pkgswarm/internal/aptmethod/child"
-	"pkgswarm/internal/aptmethod/plain"
 	"pkgswarm/internal/format/aptprotocol"
-	"pkgswarm/internal/format/plainlist"
 )
 
 // readResponse returns the event for the peer's response to d. An error ends the connection.
@@ -116,28 +114,6 @@ func (m *method) saveFile(d *download, response *http.Response) (event, error) {
 		done = d.appendExpectedHashes(done)
 	}
 	d.peerResult = done
-	return eventDelivered, nil
-}
-
-// savePlainFile saves the plain form of a package. apt then gets the hashes of the published file, for bytes that
-// match the archive's signed list instead. After a failure, the peer may still deliver the published file.
-func (m *method) savePlainFile(d *download, response *http.Response) (event, error) {
-	expected := d.Plain
-	if expected.Size == 0 {
-		return eventFailed, fmt.Errorf("%s has no signed plain form, but its response has %s",
-			d.Path, aptprotocol.PlainHeader)
-	}
-	m.reportStart(d, d.packageSize())
-	err := plain.SaveFile(d.outputPath(), d.SHA256, func(temporaryPath string) error {
-		return saveBody(response, temporaryPath, newHashSet(""), expected.SHA256.String(), expected.Size)
-	})
-	if err != nil {
-		d.Plain = plainlist.Form{}
-		return eventFailed, err
-	}
-	size := strconv.FormatInt(d.packageSize(), 10)
-	d.peerResult = d.appendExpectedHashes(child.NewMessage(child.StatusDone, d.uri()).
-		WithHeader("Filename", d.outputPath()).WithHeader("Size", size).WithHeader("Checksum-FileSize-Hash", size))
 	return eventDelivered, nil
 }
 

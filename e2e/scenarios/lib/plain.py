@@ -20,6 +20,8 @@ from lib.site import Machine, ScriptResult, Site
 
 LIST_PATH = "dists/stable/main/binary-amd64/Plain-Hashes"
 CACHE_PATH = "var/cache/apt/archives"
+# The default of apt. Without it, apt-get gets no plain packages.
+DELETE_DOWNLOADS_SETTING = 'APT::Keep-Downloaded-Packages "false";\n'
 # Records the hash of each file that dpkg gets, and stops apt before dpkg while /stop exists.
 RECORDING_HOOK = 'DPkg::Pre-Install-Pkgs:: "xargs -r sha256sum >>/delivered; [ ! -e /stop ]";\n'
 
@@ -89,9 +91,11 @@ class PlainSite(Site):
         machine.require_success("dpkg --install /tmp/*.deb && rm /tmp/*.deb")
         return machine
 
-    def create_swarm_machine(self, release: str, *arguments: object) -> tuple[Machine, Node]:
+    def create_swarm_machine(self, release: str, *arguments: object, keeps_downloads: bool = False) -> tuple[Machine, Node]:
         """Returns an updated machine that has old_packages, and its peer, which uses every delta."""
         machine = self.create_installed_machine(release)
+        if not keeps_downloads:
+            machine.write_file("etc/apt/apt.conf.d/50downloads", DELETE_DOWNLOADS_SETTING)
         peer = self.start_peer("--deltas", "always", "--dpkg-status", machine.root / "var/lib/dpkg/status", *arguments)
         peer.wait_for_generation(self.generation)
         machine.enable_peer(peer).require_success("apt-get update --error-on=any")
@@ -104,12 +108,16 @@ class PlainSite(Site):
         record_path.unlink(missing_ok=True)
         forms = {package.sha256: "published" for package in self.new_packages}
         forms |= {hash_plain_form(package): "plain" for package in self.new_packages}
-        return [forms.get(line.split()[0], "wrong") for line in sorted(lines, key=lambda line: line.split()[1])]
+        return [forms.get(line.split()[0], "wrong") for line in sorted(lines, key=os.path.basename)]
 
     def run_until_dpkg(self, machine: Machine, script: str) -> tuple[list[str], ScriptResult]:
         """Runs script with a hook that stops apt before dpkg, and returns the forms that dpkg would get."""
         result = machine.run_script(f"touch /stop; {script}; rm /stop")
         return self.describe_forms(machine), result
+
+
+def locate_plain_file(machine: Machine, package: Package) -> Path:
+    return machine.root / CACHE_PATH / "partial" / f"{package.file_path.stem}.{package.sha256}.plain.deb"
 
 
 def hash_plain_form(package: Package) -> str:

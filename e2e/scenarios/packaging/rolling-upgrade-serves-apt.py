@@ -20,7 +20,7 @@ from lib.delta import wait_for_builds
 from lib.mirror import Mirror
 from lib.network import allocate_address
 from lib.package import build_package
-from lib.plain import PlainSite, build_application
+from lib.plain import DELETE_DOWNLOADS_SETTING, PlainSite, build_application
 from lib.process import run_command, start_thread
 from lib.replica import list_unstored_paths, wait_for_copies
 
@@ -63,6 +63,7 @@ class Desktop:
     def __init__(self, site, publisher, release):
         self.site, self.publisher, self.lock, self.version = site, publisher, threading.Lock(), 0
         self.machine = site.create_machine(release)
+        self.machine.write_file("etc/apt/apt.conf.d/50downloads", DELETE_DOWNLOADS_SETTING)
         status_path = self.machine.root / "var/lib/dpkg/status"
         self.peer = site.cluster.start_peer("--deltas", "always", "--dpkg-status", status_path, binary_path=RELEASED_BINARY)
         self.peer.wait_for_generation(site.cluster.first_generation)

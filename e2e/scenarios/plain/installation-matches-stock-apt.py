@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""P6: an upgrade with plain packages leaves the same files and the same dpkg database as stock apt, and prints the same.
+"""P6: an upgrade with plain packages leaves the same files and the same dpkg database as stock apt, and prints the same,
+apart from the path of each file, and the line "Fetched", in which apt 3 counts no local file.
 
 Trigger: the archive signs Plain-Hashes, and the peer has the installed files. Expected, on apt 2.6 and apt 3: dpkg gets
 plain packages, the machine equals one with stock apt, and apt's cache has no plain package afterwards. With --apt the
@@ -24,6 +25,8 @@ dpkg --verify alpha beta; dpkg --audit"""
 
 def upgrade_machine(machine):
     output = machine.require_success(f"{PROGRAM} --yes upgrade")
+    # dpkg names the file that it unpacks.
+    output = re.sub(r"(?m)^(Preparing to unpack \.\.\./)(?:\S+/)?(\S+?)(?:\.[0-9a-f]{64}\.plain)?\.deb ", r"\1\2.deb ", output)
     # The duration and the host's free space vary.
     return re.sub(r"(?m)^(Fetched .*) in .*|/ .* available$", r"\1", output) + machine.require_success(DESCRIBE_SCRIPT)
 
@@ -36,6 +39,8 @@ def check_promise():
             stock_machine, (machine, _) = site.create_installed_machine(release), site.create_swarm_machine(release)
             stock_machine.require_success("apt-get update --error-on=any")
             expected, actual = upgrade_machine(stock_machine).splitlines(), upgrade_machine(machine).splitlines()
+            if release == "trixie" and not IS_CONTROL:
+                expected = [line for line in expected if not line.startswith("Fetched ")]
             if (forms := site.describe_forms(machine)) != expected_forms:
                 return False, f"{release}: forms: expected {expected_forms}, actual {forms}"
             if actual != expected:

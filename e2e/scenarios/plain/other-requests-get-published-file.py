@@ -20,6 +20,9 @@ SCRIPTS = [
     f"cd /var/cache/apt/archives/partial && apt download alpha beta && {RECORD} *.deb",
     "cp /usr/bin/apt-get /usr/bin/other-program && other-program -y upgrade",
     "apt-get -y -o APT::Keep-Downloaded-Packages=true upgrade",
+    "mv /etc/apt/apt.conf.d/50downloads /tmp; apt-get -y upgrade; mv /tmp/50downloads /etc/apt/apt.conf.d",
+    "mkdir -p /other/var/cache/apt/archives/partial && apt-get -y -o Dir=/other -o Dir::Etc=/etc/apt -o Dir::State=/var/lib/apt"
+    " -o Dir::Log=/var/log/apt upgrade",
     "mkdir -p /var/cache/other/partial && apt-get -y -o Dir::Cache::archives=/var/cache/other upgrade",
     f"apt-get -y {OFF_OPTION} upgrade",
 ]

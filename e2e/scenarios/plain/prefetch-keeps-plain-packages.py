@@ -8,7 +8,7 @@ Expected: the plain packages stay. The control's peer does not prefetch.
 from lib import IS_CONTROL
 
 from lib.check import run_check, wait_until
-from lib.plain import CACHE_PATH, start_plain_site
+from lib.plain import CACHE_PATH, locate_plain_file, start_plain_site
 
 
 def check_promise():
@@ -24,8 +24,8 @@ def check_promise():
             peer.start_process("--prefetch", "installed")
             paths = [package.archive_path for package in site.new_packages]
             wait_until(lambda: all(peer.list_files()[path]["complete"] for path in paths), "the prefetch ended", 60)
-        actual = sorted(path.name for path in (machine.root / CACHE_PATH).glob("*.deb"))
-        expected = [package.file_path.name for package in site.new_packages]
+        actual = sorted(path.name for path in (machine.root / CACHE_PATH).rglob("*.deb"))
+        expected = [locate_plain_file(machine, package).name for package in site.new_packages]
         return actual == expected, f"apt's cache: expected {expected}, actual {actual}"
 
 

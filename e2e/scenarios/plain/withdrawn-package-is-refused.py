@@ -7,7 +7,7 @@ Expected: apt fails with the reason, and alpha stays at version 1. The control w
 from lib import IS_CONTROL
 
 from lib.check import run_check, wait_until
-from lib.plain import CACHE_PATH, start_plain_site
+from lib.plain import locate_plain_file, start_plain_site
 from lib.site import RELEASES
 
 WAITING_HOOK = 'DPkg::Pre-Install-Pkgs:: "cat >/dev/null; touch /waiting; while [ -e /waiting ]; do sleep 0.05; done";\n'
@@ -22,7 +22,7 @@ def check_promise():
             machine.write_file("etc/apt/apt.conf.d/00-a-wait", WAITING_HOOK)
             processes.append(machine.start_script("apt-get -y upgrade"))
             wait_until((machine.root / "waiting").exists, "apt has downloaded the packages", 60)
-            assert (machine.root / CACHE_PATH / "alpha_2_all.deb").stat().st_size > package.size, "alpha is not plain"
+            assert locate_plain_file(machine, package).stat().st_size > package.size, "alpha is not plain"
         if not IS_CONTROL:
             site.cluster.origin.run_command("withdraw", package.archive_path, "--reason", "broken")
         for (machine, peer), process in zip(machines, processes):

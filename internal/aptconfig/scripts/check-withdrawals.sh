@@ -105,13 +105,15 @@ printf '%s\n' "$paths" | {
 	while IFS= read -r path; do
 		[ -e "$path" ] || continue # apt's methods check a file that nala has not downloaded.
 		hash=$(sha256sum <"$path") || exit
-		# The record of a plain package has the hash of its published file.
-		published_hash=$(grep -sxE -m 1 '[0-9a-f]{64}' "${path%/*}/partial/${path##*/}@RECORD_SUFFIX@")
+		published_hash='' # The name of a plain package has the hash of its published file.
 		case $path in
-		*/partial/*.plain.deb) published_hash=${path%.plain.deb} published_hash=${published_hash##*.} ;;
+		*/partial/*'@PLAIN_SUFFIX@') published_hash=${path%'@PLAIN_SUFFIX@'} published_hash=${published_hash##*.} ;;
 		esac
 		find_withdrawal "${hash%% *}" "$withdrawals" || find_withdrawal "${published_hash:-${hash%% *}}" "$withdrawals" || continue
 		printf 'pkgswarm: %s: %s\n' "$path" "$refusal" >&2
+		case $path in
+		'@CACHE_DIRECTORY@'/archives/partial/*'@PLAIN_SUFFIX@') rm -f "$path" ;;
+		esac
 		exit_code=1
 	done
 	exit $exit_code

@@ -14,6 +14,10 @@ run_program() {
 	} | '@PROGRAM@' apt "$1"
 }
 
+# The method replaces a list of plain packages that it cannot download with an empty one, which apt would keep.
+for path in '@LISTS_DIRECTORY@'/*_'@PLAIN_LIST@'; do
+	[ "$1" != before ] || [ ! -e "$path" ] || [ -s "$path" ] || rm -f "$path"
+done
 [ "$1" != before ] || renew_copies
 is_on_hold && can_start_program || exit 0
 run_program remove-later-lists || [ "$1" = before ]

@@ -24,7 +24,9 @@ var listSuffixPattern = regexp.MustCompile(`^binary-[a-z0-9-]+_` + aptconfig.Pla
 type Lists struct {
 	// partialDirectory is empty if this run of apt must get published files.
 	partialDirectory, listsDirectory string
-	contents                         map[component][][]byte
+	// KeepsDownloads is set if apt may get only the plain packages that an earlier run has saved.
+	KeepsDownloads bool
+	contents       map[component][][]byte
 	// sources is nil until a package has a plain form.
 	sources []*source
 }
@@ -35,6 +37,7 @@ type component struct{ suitePrefix, prefix string }
 // NewLists returns the lists of the apt that has configuration.
 func NewLists(configuration aptconfig.Configuration) *Lists {
 	lists := &Lists{listsDirectory: configuration.ListsDirectory(), contents: map[component][][]byte{}}
+	lists.KeepsDownloads = configuration.KeepsDownloads()
 	host, _, _ := net.SplitHostPort(configuration.Settings().GatewayAddress)
 	if configuration.AllowsPlainPackages() && (host == "localhost" || net.ParseIP(host).IsLoopback()) {
 		lists.partialDirectory = filepath.Join(configuration.ArchivesDirectory(), "partial")
@@ -50,6 +53,9 @@ func (l *Lists) Lookup(acquire child.Message, archivePath string) plainlist.Form
 	outputPath := acquire.LookupValue("Filename")
 	if filepath.Dir(outputPath) != l.partialDirectory || path.Ext(outputPath) != ".deb" || archivePath == "" ||
 		publishedHash.UnmarshalText([]byte(strings.ToLower(acquire.LookupValue("Expected-SHA256")))) != nil {
+		return plainlist.Form{}
+	}
+	if l.KeepsDownloads && !(File{outputPath, publishedHash.String()}).Exists() {
 		return plainlist.Form{}
 	}
 	suitePrefix := aptconfig.FormatListPrefix(

@@ -3,48 +3,95 @@
 package plain
 
 import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/foreignfile"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/plainlist"
 )
-
-// linkSuffix follows a package's name in the second link to its plain form. The next run of apt deletes the first,
-// because of its size. If dpkg was interrupted, the base of the delta may be gone by then.
-const linkSuffix = ".plain"
 
 // IsListPath reports whether outputPath is apt's name for a Plain-Hashes index.
 func IsListPath(outputPath string) bool {
 	return strings.HasSuffix(outputPath, "_"+aptconfig.PlainListName)
 }
 
-// SaveFile calls writeVerified with another path, and then links that file to outputPath, where apt's own method
-// would resume a part of it as the published file. It first writes the record that apt's hooks read.
-func SaveFile(outputPath, publishedHash string, writeVerified func(linkPath string) error) error {
-	linkPath := outputPath + linkSuffix
-	err := os.WriteFile(outputPath+aptconfig.PlainRecordSuffix, []byte(publishedHash+"\n"), 0o644)
+// File is the plain form that answers one of apt's requests. It never has apt's own name for the package: any query
+// of apt would delete it there because of its size, and apt's own method would resume it as the published file.
+type File struct {
+	// OutputPath is where apt expects the published file, which has PublishedHash.
+	OutputPath, PublishedHash string
+}
+
+// Path returns the location of the plain form, which apt passes to dpkg.
+func (f File) Path() string { return aptconfig.FormatPlainPath(f.OutputPath, f.PublishedHash) }
+
+// legacyPath is where release 0.3.0 kept the plain form for the next run of apt.
+func (f File) legacyPath() string { return f.OutputPath + aptconfig.LegacyPlainSuffix }
+
+// Exists reports whether an earlier run of apt has left the file, whose content is not verified.
+func (f File) Exists() bool {
+	_, err := os.Lstat(f.Path())
+	_, legacyErr := os.Lstat(f.legacyPath())
+	return err == nil || legacyErr == nil
+}
+
+// Save calls writeVerified with the file's path, and makes the result durable. After an error, the file does not exist.
+func (f File) Save(writeVerified func(path string) error) error {
+	err := writeVerified(f.Path())
 	if err == nil {
-		err = writeVerified(linkPath)
-	}
-	if err == nil {
-		os.Remove(outputPath)
-		if os.Link(linkPath, outputPath) != nil {
-			err = os.Rename(linkPath, outputPath) // The file system has no hard links.
-		}
+		err = f.commit()
 	}
 	if err != nil {
-		RemoveRecord(outputPath)
+		f.Remove()
 	}
 	return err
 }
 
-// OpenSavedFile opens the unverified file that an earlier [SaveFile] for outputPath has left.
-func OpenSavedFile(outputPath string) (*os.File, error) { return os.Open(outputPath + linkSuffix) }
-
-// RemoveRecord deletes what an earlier [SaveFile] for outputPath has left. apt requests the package again only
-// after it has deleted the plain form.
-func RemoveRecord(outputPath string) {
-	if os.Remove(outputPath+aptconfig.PlainRecordSuffix) == nil {
-		os.Remove(outputPath + linkSuffix)
+// Restore is like [File.Save] for a file that an earlier run of apt has left. It deletes only one that is corrupt.
+func (f File) Restore(expected plainlist.Form) error {
+	if os.Rename(f.legacyPath(), f.Path()) == nil {
+		os.Remove(f.OutputPath + aptconfig.LegacyRecordSuffix)
 	}
+	file, err := foreignfile.OpenFile(f.Path(), os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	hasher := sha256.New()
+	if _, err := io.Copy(hasher, io.LimitReader(file, expected.Size+1)); err != nil {
+		return err
+	}
+	if actualHash := index.Hash(hasher.Sum(nil)); actualHash != expected.SHA256 {
+		f.Remove()
+		return fmt.Errorf("%s: %w: expected %s, actual %s", f.Path(), index.ErrHashMismatch, expected.SHA256, actualHash)
+	}
+	return f.commit()
+}
+
+// commit syncs the file, because dpkg is about to replace the base from which it was rebuilt. It also deletes a
+// partial published file: apt uses the reported path only if OutputPath does not exist.
+func (f File) commit() error {
+	file, err := foreignfile.OpenFile(f.Path(), os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := os.Remove(f.OutputPath); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return errors.Join(file.Sync(), durable.SyncDirectory(filepath.Dir(f.Path())))
+}
+
+// Remove deletes the file if it exists.
+func (f File) Remove() {
+	os.Remove(f.Path())
+	os.Remove(f.legacyPath())
 }

@@ -29,7 +29,11 @@ const (
 func (u *upgrader) runApt(ctx context.Context, upgrade workload.Upgrade, result *MachineResult) error {
 	// An option follows the hooks of the configuration files, so this hook is the last step before dpkg.
 	markerPath := u.joinPath("ready-for-dpkg")
-	arguments := []string{"--option=DPkg::Pre-Install-Pkgs::=: >'" + markerPath + "'; exit 1", "install"}
+	arguments := []string{
+		"--option=DPkg::Pre-Install-Pkgs::=: >'" + markerPath + "'; exit 1",
+		"--option=APT::Keep-Downloaded-Packages=false", // The default of apt, which plain packages need.
+		"install",
+	}
 	if u.Client == ClientDownload {
 		arguments = append(arguments, "--download-only")
 	}
@@ -52,7 +56,8 @@ func (u *upgrader) verifyCache(upgrade workload.Upgrade) (plainBytes int64, err 
 	for _, file := range upgrade.Files {
 		expected := u.pairs[file.PackageIndex].New
 		paths, _ := filepath.Glob(u.joinPath("root/var/cache/apt/archives", expected.Name+"_*.deb"))
-		if len(paths) != 1 {
+		plainPaths, _ := filepath.Glob(u.joinPath("root/var/cache/apt/archives/partial", expected.Name+"_*.plain.deb"))
+		if paths = append(paths, plainPaths...); len(paths) != 1 {
 			return 0, fmt.Errorf("files of %s in apt's cache: expected 1, actual %d", expected.Name, len(paths))
 		}
 		switch actualHash, err := hashFile(paths[0]); {
