@@ -112,9 +112,16 @@ func joinSwarm(command *cobra.Command, options aptEnableOptions, swarm *index.Sw
 	if err := durable.MkdirAllPublic(filepath.Dir(swarmPath)); err != nil {
 		return err
 	}
-	peerFlags := "--swarm " + swarmPath
+	peerFlags := "--swarm " + swarmPath + " --state-directory " + change.settings.StateDirectory
+	// The settings of the default archive's peer include the owner's limits, which apply to every peer.
+	machineConfigPath := filepath.Join(system.Root, peerConfigPath)
+	if _, err := os.Stat(machineConfigPath); err == nil && name == "" {
+		peerFlags += " --config " + machineConfigPath
+	} else if err == nil {
+		peerFlags += " --shared-config " + machineConfigPath
+	}
 	if configPath := filepath.Join(system.Root, name.locateConfigFile()); name != "" {
-		peerFlags += " --config " + configPath + " --state-directory " + change.settings.StateDirectory
+		peerFlags += " --config " + configPath
 		if configContent != "" {
 			err = durable.WriteFile(configPath, []byte(configContent), 0o644)
 		}

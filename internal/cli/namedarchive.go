@@ -16,6 +16,7 @@ import (
 	"pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/durable"
+	"pkgswarm/internal/peer"
 )
 
 const nameFlag = "name"
@@ -25,6 +26,9 @@ const (
 	archivesConfigDirectory = "/etc/pkgswarm/archives"
 	archivesStateDirectory  = "/var/lib/pkgswarm-archives"
 )
+
+// peerConfigPath is the configuration of the default archive's packaged peer.
+const peerConfigPath = "/etc/pkgswarm/peer.toml"
 
 // firstArchivePort is the gateway's port of the first named archive. The next port is that of its sessions.
 const firstArchivePort = 9984
@@ -227,6 +231,12 @@ func leaveArchive(command *cobra.Command, system aptconfig.System) error {
 		return fmt.Errorf("this machine has not joined %s; its named archives are %v", name.describeArchive(), names)
 	}
 	stateDirectory := filepath.Join(system.Root, name.locateStateDirectory())
+	configuration, _ := system.ReadConfiguration(command.Context()) // Without one, apt names no state directory.
+	for _, archive := range configuration.ListArchives() {
+		if archive.Name == system.ArchiveName && archive.StateDirectory != "" {
+			stateDirectory = archive.StateDirectory
+		}
+	}
 	hasUnit := system.Root == "/" && canStartUnit(name.formatUnitName())
 	if !hasUnit && control.IsListening(stateDirectory) {
 		return fmt.Errorf("a peer runs in %s: stop it first", stateDirectory)
@@ -239,14 +249,19 @@ func leaveArchive(command *cobra.Command, system aptconfig.System) error {
 			return err
 		}
 	}
-	for _, directory := range []string{stateDirectory, filepath.Join(system.Root, name.locateConfigFile(), "..")} {
-		if err := os.RemoveAll(directory); err != nil {
-			return err
-		}
-		if err := durable.SyncDirectory(filepath.Dir(directory)); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
-		fmt.Fprintln(command.OutOrStdout(), "deleted", directory)
+	output := command.OutOrStdout()
+	remainingNames, err := peer.RemoveState(stateDirectory)
+	if err != nil {
+		return fmt.Errorf("delete the peer's files in %s: %w", stateDirectory, err)
 	}
-	return nil
+	fmt.Fprintln(output, "deleted the peer's files in", stateDirectory)
+	if len(remainingNames) > 0 {
+		fmt.Fprintf(output, "kept %q there: they have mounts, or files that are not the peer's\n", remainingNames)
+	}
+	configDirectory := filepath.Join(system.Root, archivesConfigDirectory)
+	if err := durable.RemoveOwned(configDirectory, string(name), durable.OwnsAll); err != nil {
+		return err
+	}
+	fmt.Fprintln(output, "deleted", filepath.Join(configDirectory, string(name)))
+	return durable.SyncDirectory(configDirectory)
 }

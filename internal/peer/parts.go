@@ -199,8 +199,12 @@ func (p *peer) removeUnusedStagingTree(context.Context) {
 	if p.exporter != nil {
 		return
 	}
-	if err := export.RemoveStagingTrees(p.formatStatePath(stagingTreeName)); err != nil {
+	trees := export.ListStagingTrees(p.formatStatePath(stagingTreeName))
+	if remaining, err := export.RemoveTrees(p.formatStatePath(storeName), trees); err != nil {
 		p.logger.Warn("cannot delete the staging tree of a former export", "error", err)
+	} else if len(remaining) > 0 {
+		p.logger.Warn("a former export had files that are not the peer's; delete them if you do not need them",
+			"directories", remaining)
 	}
 }
 

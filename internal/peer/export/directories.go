@@ -3,7 +3,9 @@ package export
 import (
 	"cmp"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -16,6 +18,7 @@ import (
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/deltapath"
+	"pkgswarm/internal/format/index"
 )
 
 // Suffixes of temporary names. Each follows the name of the staging directory.
@@ -26,28 +29,17 @@ const (
 	probeSuffix       = ".probe"
 )
 
-// obsoleteTreeSuffixes follow the name of the staging directory in those of an earlier release's further trees.
-var obsoleteTreeSuffixes = []string{".previous", ".detached"}
-
 // undeletablePrefix starts the name of a directory that the peer may not empty, and has renamed instead.
 const undeletablePrefix = ".pkgswarm-undeletable-"
 
 // errRescanRequired ends an update whose plan may rely on the files in a directory that has left the tree.
 var errRescanRequired = errors.New("a directory that the peer may not change has left the tree")
 
-// RemoveStagingTrees deletes what an [Exporter] with stagingDirectory keeps beside the exported tree.
-func RemoveStagingTrees(stagingDirectory string) (err error) {
-	for _, suffix := range append([]string{"", renewalSuffix, replacementSuffix}, obsoleteTreeSuffixes...) {
-		err = errors.Join(err, os.RemoveAll(stagingDirectory+suffix))
-	}
-	return err
-}
-
 // prepareStagingDirectory creates the staging directory, and completes an interrupted renewal of it.
 func (e *Exporter) prepareStagingDirectory() error {
-	for _, suffix := range append([]string{replacementSuffix}, obsoleteTreeSuffixes...) {
-		_ = os.RemoveAll(e.stagingDirectory + suffix) // A directory of another user stays.
-	}
+	_ = os.Remove(e.stagingDirectory + replacementSuffix)
+	// A directory of another user stays.
+	_, _ = RemoveTrees(filepath.Dir(e.blobs.FormatPath(index.Hash{})), listObsoleteTrees(e.stagingDirectory))
 	if err := durable.MkdirAllPublic(e.stagingDirectory); err != nil {
 		return err
 	}
@@ -74,7 +66,8 @@ func (u *treeUpdate) prepareDirectory(directory string, needsRenewal bool) error
 	}
 	fullPath := filepath.Join(u.directory, directory)
 	info, err := os.Lstat(fullPath)
-	isUsable := err == nil && info.IsDir() && (directory == "." || isWritableDirectory(fullPath))
+	isUsable := err == nil && info.IsDir() &&
+		(directory == "." || isWritableDirectory(fullPath) && !durable.IsMountPoint(fullPath))
 	switch {
 	case isUsable && !needsRenewal:
 		u.isDirectoryRenewed[directory] = false
@@ -113,6 +106,9 @@ func createDirectory(fullPath string) error {
 // entered the old one then fails, instead of reading the mutable files of a second generation there.
 func (e *Exporter) renewDirectory(fullPath string) error {
 	oldPath := fullPath + renewalSuffix
+	if len(filepath.Base(oldPath)) > unix.NAME_MAX || len(oldPath)+1+unix.NAME_MAX >= unix.PathMax {
+		oldPath = fmt.Sprintf("%s/%x%s", e.stagingDirectory, sha256.Sum256([]byte(fullPath)), renewalSuffix)
+	}
 	if _, err := os.Lstat(oldPath); err == nil { // An earlier process was interrupted.
 		if err := e.moveEntries(oldPath, fullPath); err != nil {
 			return err
@@ -128,7 +124,7 @@ func (e *Exporter) renewDirectory(fullPath string) error {
 }
 
 // moveEntries moves the entries of source into destination, and deletes source. If an entry cannot move, such as a
-// directory of another user, it preserves source instead, and returns errRescanRequired.
+// mount or a directory of another user, it preserves source instead, and returns errRescanRequired.
 func (e *Exporter) moveEntries(source, destination string) error {
 	entries, err := os.ReadDir(source)
 	if err != nil {
@@ -137,7 +133,8 @@ func (e *Exporter) moveEntries(source, destination string) error {
 	for _, entry := range entries {
 		err := unix.Renameat2(unix.AT_FDCWD, filepath.Join(source, entry.Name()),
 			unix.AT_FDCWD, filepath.Join(destination, entry.Name()), unix.RENAME_NOREPLACE)
-		if ignoreNotExist(err) != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, fs.ErrExist) {
+		if ignoreNotExist(err) != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, fs.ErrExist) &&
+			!errors.Is(err, unix.EBUSY) {
 			return &fs.PathError{Op: "rename", Path: filepath.Join(source, entry.Name()), Err: err}
 		}
 	}
@@ -169,6 +166,12 @@ func (u *treeUpdate) removeEntries(relativePath string) error {
 	info, err := os.Lstat(fullPath)
 	if err != nil {
 		return ignoreNotExist(err)
+	}
+	if durable.IsMountPoint(fullPath) {
+		if !u.renewsDirectories {
+			return &fs.PathError{Op: "remove", Path: fullPath, Err: unix.EBUSY}
+		}
+		return u.exporter.renewDirectory(filepath.Dir(fullPath)) // A mount moves only with its parent.
 	}
 	if !info.IsDir() && !u.mayDeleteFile(relativePath, info) {
 		delete(u.files, relativePath)

@@ -65,10 +65,14 @@ type Exporter struct {
 	exported, staging *tree
 	// lock is the result of lockDirectory.
 	lock *os.File
+	// isStagingRenewed is set if no reader can have entered the staging tree's root while that was exported.
+	isStagingRenewed bool
 
 	preservationWarning sync.Once
 	// removedHashes is the set of the contents that have left the store since the last markRemovedContents.
 	removedHashes sync.Map
+	// breaksStagingTree is set when a file that the staging tree's indexes list leaves the store.
+	breaksStagingTree atomic.Bool
 	// rootEntries lists the root of the tree that this Exporter last exported, or is nil.
 	rootEntries atomic.Pointer[[]fs.DirEntry]
 }
@@ -171,7 +175,8 @@ func (e *Exporter) switchTrees(ctx context.Context, generation Generation) error
 		e.exported = nil
 		return err
 	}
-	e.exported, e.staging = e.staging, e.exported
+	e.exported, e.staging, e.isStagingRenewed = e.staging, e.exported, false
+	e.breaksStagingTree.Store(false)
 	e.exported.directory, e.staging.directory = e.directory, e.stagingDirectory
 	return nil
 }
@@ -182,6 +187,9 @@ func (e *Exporter) cleanStagingTree(ctx context.Context, generation Generation) 
 	if len(e.staging.files) == 0 {
 		generation.AllowsMissingFiles = true
 		return e.updateTree(ctx, e.staging, generation)
+	}
+	if err := e.endStagingReads(); err != nil && !isDiskFull(err) {
+		return err
 	}
 	update := e.newUpdate(e.staging)
 	update.renewsDirectories = false

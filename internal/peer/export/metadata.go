@@ -60,10 +60,7 @@ func parseObjectPath(relativePath string) (contentHash index.Hash, isObject bool
 }
 
 // IsPresent reports whether the directory holds an exported tree.
-func (e *Exporter) IsPresent() bool {
-	_, err := os.Stat(filepath.Join(e.directory, markerPath))
-	return err == nil
-}
+func (e *Exporter) IsPresent() bool { return IsTree(e.directory) }
 
 // IsDeleted reports whether the exported tree has lost its marker, a directory of its root, or every file of its root.
 // The store's deletions remove single files, but no directory.
@@ -85,8 +82,11 @@ func (e *Exporter) IsDeleted() bool {
 }
 
 // readMarker returns the generation in the marker of the exported tree, or zero.
-func (e *Exporter) readMarker() (generation uint64) {
-	marker, _ := os.ReadFile(filepath.Join(e.directory, markerPath))
+func (e *Exporter) readMarker() uint64 { return readTreeGeneration(e.directory) }
+
+// readTreeGeneration returns the generation in the marker of the tree at directory, or zero.
+func readTreeGeneration(directory string) (generation uint64) {
+	marker, _ := os.ReadFile(filepath.Join(directory, markerPath))
 	_, _ = fmt.Sscanf(string(marker), markerFormat, &generation)
 	return generation
 }

@@ -2,6 +2,9 @@ package export
 
 import (
 	"crypto/sha256"
+	"log/slog"
+
+	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/deltapath"
@@ -47,6 +50,8 @@ func (e *Exporter) planUpdate(target *tree, generation Generation) (plan updateP
 			case err != nil:
 				return err
 			case !generation.Selection.IncludesSection(record.Section):
+			case !e.canHoldPath(record.Path):
+				slog.Warn("the export omits a path that exceeds PATH_MAX", "path", record.Path)
 			case !record.Retired:
 				file.isRequired = !generation.AllowsMissingFiles && !deltapath.IsDelta(record.Path)
 				plan.live = target.appendIfChanged(plan.live, file)
@@ -63,6 +68,11 @@ func (e *Exporter) planUpdate(target *tree, generation Generation) (plan updateP
 		return nil
 	})
 	return plan, err
+}
+
+// canHoldPath reports whether relativePath stays below PATH_MAX in both trees.
+func (e *Exporter) canHoldPath(relativePath string) bool {
+	return max(len(e.directory), len(e.stagingDirectory))+len("/"+relativePath) < unix.PathMax
 }
 
 // listUnlistedFiles returns the exported packages and by-hash files that generation does not list, because its catalog

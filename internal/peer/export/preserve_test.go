@@ -29,6 +29,7 @@ func TestEveryUnknownContentIsPreservedUntilItIsWithdrawn(t *testing.T) {
 	withdrawnHashes := []index.Hash{sha256.Sum256([]byte("withdrawn"))}
 	testcheck.RequireNoError(t, f.RemovePreservedContents(t.Context(), withdrawnHashes))
 	expected := map[string]string{
+		"1/copy": "stored",
 		"1/live": "first", "1/a": "file", "1/.pkgswarm/notes": "notes", "2/live": "second", "2/a/b": "nested",
 	}
 	if actual := f.readFiles(f.formatPreservedPath()); !maps.Equal(expected, actual) {
@@ -42,7 +43,7 @@ func TestMovedExportWithoutAStagingTreeOpensOnlyWithoutForeignFiles(t *testing.T
 	f.exportContents(map[string]string{"pool/live.deb": "live"})
 	testcheck.RequireNoError(t, exec.CommandContext(t.Context(), "cp", "-al", f.directory, f.directory+"-moved").Run())
 	testcheck.RequireNoError(t, os.RemoveAll(f.directory))
-	testcheck.RequireNoError(t, RemoveStagingTrees(f.stagingDirectory))
+	testcheck.RequireNoError(t, os.RemoveAll(f.stagingDirectory))
 	f.directory += "-moved"
 	f.replaceFile("notes", "notes")
 	if f.reopenExporter() == nil {

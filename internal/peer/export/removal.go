@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/catalog"
 )
@@ -35,22 +36,55 @@ func (e *Exporter) markRemovedContents() {
 }
 
 // RemoveLinks deletes the paths of content that the store is about to delete, so that the deletion frees disk
-// space, and takes effect on a full disk. It takes no lock. The next export deletes any path that it misses.
+// space, and takes effect on a full disk. It waits for no lock. The next export deletes any path that it misses.
 func (e *Exporter) RemoveLinks(generation catalog.Reader, contentHash index.Hash) {
 	e.HandleRemoval(contentHash)
 	defer e.HandleRemoval(contentHash) // A concurrent export may have linked the content again.
 	paths := []string{index.FormatObjectPath(contentHash)}
+	directories := []string{e.directory, e.stagingDirectory}
 	records, _ := generation.ListRecordsByHash(contentHash)
 	for _, record := range records {
 		paths = append(paths, record.Path)
+		if record.Retired && e.isStoreLink(filepath.Join(e.stagingDirectory, record.Path), contentHash) &&
+			record.RetiredGeneration > readTreeGeneration(e.stagingDirectory) && !e.tryEndStagingReads() {
+			directories = directories[:1]
+		}
 	}
 	for _, relativePath := range paths {
-		for _, directory := range []string{e.directory, e.stagingDirectory} {
-			if fullPath := filepath.Join(directory, relativePath); e.isStoreLink(fullPath, contentHash) {
+		for _, directory := range directories {
+			fullPath := filepath.Join(directory, relativePath)
+			if e.isStoreLink(fullPath, contentHash) && !isInMount(directory, relativePath) {
 				_ = os.Remove(fullPath)
 			}
 		}
 	}
+}
+
+// tryEndStagingReads reports whether a file that the staging tree's indexes list may leave that tree now.
+// Otherwise the next update deletes it.
+func (e *Exporter) tryEndStagingReads() bool {
+	e.breaksStagingTree.Store(true)
+	if !e.mutex.TryLock() {
+		return false
+	}
+	defer e.mutex.Unlock()
+	err := e.endStagingReads()
+	return err == nil || isDiskFull(err) // Only a deletion can end a full disk.
+}
+
+// endStagingReads makes a copy of the previous generation fail, if it would lack a listed file. The caller holds mutex.
+func (e *Exporter) endStagingReads() error {
+	if !e.breaksStagingTree.Swap(false) || e.isStagingRenewed {
+		return nil
+	}
+	if err := e.renewDirectory(e.stagingDirectory); err != nil {
+		if !isDiskFull(err) { // That failure leaves the tree unchanged.
+			e.staging = nil
+		}
+		return err
+	}
+	e.isStagingRenewed = true
+	return nil
 }
 
 func (e *Exporter) isStoreLink(fullPath string, contentHash index.Hash) bool {
@@ -94,6 +128,9 @@ func removeContents(ctx context.Context, directory string, contentHashes []index
 	}
 	defer root.Close()
 	return fs.WalkDir(root.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && path != "." && durable.IsMountPoint(filepath.Join(directory, path)) {
+			return fs.SkipDir
+		}
 		if err == nil && entry.Type().IsRegular() {
 			err = removeIfListed(root, path, contentHashes)
 		}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -156,14 +157,11 @@ func (s treeScan) identifyUnstoredFile(
 		return index.Hash{}, true
 	}
 	contentHash = hashFileOnDisk(fullPath)
-	_, isListed, _ := s.generation.Lookup(relativePath)
-	_, isPublished, _ := s.generation.LookupHash(contentHash)
-	return index.Hash{}, isListed && isPublished && hasValidIdentity || s.isStoredOrWithdrawn(contentHash)
-}
-
-// isStoredOrWithdrawn reports whether a file with contentHash needs no preservation.
-func (e *Exporter) isStoredOrWithdrawn(contentHash index.Hash) bool {
-	return e.blobs.IsComplete(contentHash) || e.blobs.IsWithdrawn(contentHash)
+	records, _ := s.generation.ListRecordsByHash(contentHash)
+	isListed := slices.ContainsFunc(records, func(record catalog.Record) bool { return record.Path == relativePath })
+	// An adopted tree may be the operator's only copy of a retired file.
+	return index.Hash{}, isListed && (hasValidIdentity || s.blobs.IsComplete(contentHash)) ||
+		s.blobs.IsWithdrawn(contentHash)
 }
 
 // fileID is equal for all hard links to a file.
@@ -186,9 +184,12 @@ func (e *Exporter) indexStoredFiles() map[fileID]index.Blob {
 }
 
 // visitEntries calls visit for root and everything below it. It skips what is deleted meanwhile,
-// and the content of a directory that it may not read.
+// mounted directories, and the content of a directory that it may not read.
 func visitEntries(root string, visit func(relativePath string, info fs.FileInfo) error) error {
 	return filepath.Walk(root, func(fullPath string, info fs.FileInfo, err error) error {
+		if info != nil && info.IsDir() && fullPath != root && durable.IsMountPoint(fullPath) {
+			return filepath.SkipDir
+		}
 		if err == nil {
 			err = visit(cmp.Or(strings.TrimPrefix(fullPath[len(root):], "/"), "."), info)
 		} else if errors.Is(err, fs.ErrPermission) {
@@ -206,6 +207,12 @@ func visitFiles(root string, visit func(relativePath string, info fs.FileInfo) e
 		}
 		return visit(relativePath, info)
 	})
+}
+
+// isInMount reports whether a mount lies between directory and its file at relativePath.
+func isInMount(directory, relativePath string) bool {
+	return relativePath != "." &&
+		(durable.IsMountPoint(filepath.Join(directory, relativePath)) || isInMount(directory, filepath.Dir(relativePath)))
 }
 
 func ignoreNotExist(err error) error {

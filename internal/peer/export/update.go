@@ -191,9 +191,14 @@ func (u *treeUpdate) replaceFile(relativePath string, contentHash index.Hash, cr
 	return nil
 }
 
-// mayDeleteFile is like ownsFile, but also accepts a replacement whose content is stored or withdrawn.
+// mayDeleteFile is like ownsFile, but also accepts a replacement that has the recorded content, or withdrawn content.
 func (u *treeUpdate) mayDeleteFile(relativePath string, info fs.FileInfo) bool {
-	return u.ownsFile(relativePath, info) || u.exporter.isStoredOrWithdrawn(hashFileOnDisk(u.formatPath(relativePath)))
+	if u.ownsFile(relativePath, info) {
+		return true
+	}
+	recorded, actualHash := u.files[relativePath], hashFileOnDisk(u.formatPath(relativePath))
+	return (!recorded.isStale() && actualHash == recorded.contentHash || u.exporter.blobs.IsWithdrawn(actualHash)) &&
+		!isInMount(u.directory, relativePath)
 }
 
 // conflictsWithOtherPath reports whether relativePath is a directory, or is below a file of the peer.

@@ -41,7 +41,7 @@ func (e *Exporter) Verify(
 		if err != nil || ctx.Err() != nil {
 			return 0, 0, cmp.Or(err, context.Cause(ctx))
 		}
-		if !selection.IncludesSection(entry.Section) ||
+		if !selection.IncludesSection(entry.Section) || !e.canHoldPath(entry.Path) ||
 			!e.isWrong(e.exported.files[entry.Path], entry.Path, entry.SHA256) || !e.blobs.IsComplete(entry.SHA256) {
 			continue
 		}
