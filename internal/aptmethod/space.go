@@ -6,8 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/aptprotocol"
 )
 
@@ -35,9 +34,8 @@ func (m *method) reserveIndexSpace(d *download, size int64) bool {
 
 // hasFreeSpace reports whether the file system of directory has byteCount bytes free, or reports no size.
 func hasFreeSpace(directory string, byteCount int64) bool {
-	var fileSystem unix.Statfs_t
-	return unix.Statfs(directory, &fileSystem) != nil || fileSystem.Blocks == 0 ||
-		int64(fileSystem.Bavail*uint64(fileSystem.Bsize)) >= byteCount
+	space, _ := durable.ReadSpace(directory)
+	return space.TotalBytes == 0 || space.FreeBytes >= byteCount
 }
 
 // requestedPackage is one of apt's requests. After a redirect or a failure, another one has the same OutputPath.
@@ -121,9 +119,7 @@ func (i *installation) hasPlainSpace(d *download, requiredSpace int64) bool {
 func (i *installation) estimateSpace(stateDirectory string) int64 {
 	getDownloadSize := func(requested requestedPackage) int64 { return requested.Size }
 	downloadSize := sumPackageSizes(i.listPackages(), getDownloadSize)
-	var fileSystem unix.Statfs_t
-	if unix.Statfs(stateDirectory, &fileSystem) == nil &&
-		int64(fileSystem.Bavail*uint64(fileSystem.Bsize)) >= maxCompressionRatio*downloadSize {
+	if space, err := durable.ReadSpace(stateDirectory); err == nil && space.FreeBytes >= maxCompressionRatio*downloadSize {
 		return aptprotocol.EstimateInstallationSpace(downloadSize, 0)
 	}
 	installedSizes := i.readInstalledSizes()

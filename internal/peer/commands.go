@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -95,6 +96,9 @@ func (p *peer) handleGet(
 	for {
 		select {
 		case err := <-result:
+			if err == nil {
+				err = p.checkStored(entries)
+			}
 			return totals, p.archive.TranslateFetchError(err)
 		case <-time.After(progressInterval):
 			// RemainingBytes includes the downloads of other clients, so this is a lower bound.
@@ -104,6 +108,18 @@ func (p *peer) handleGet(
 			})
 		}
 	}
+}
+
+// checkStored returns an error if one of entries has left the store, as a retired file does to make room for another.
+func (p *peer) checkStored(entries []index.Entry) error {
+	for _, entry := range entries {
+		if !p.store.IsComplete(entry.SHA256) {
+			return cmp.Or(p.archive.CheckWithdrawal(entry.SHA256), fmt.Errorf(
+				"%s was deleted before all %d files were complete; request fewer files, or raise max-store-size",
+				entry.Path, len(entries)))
+		}
+	}
+	return nil
 }
 
 // storeRequestedEntry calls storeEntry, and counts a package as delivered.

@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/daemon/service"
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/trackerwire"
@@ -150,9 +149,6 @@ func (c *Config) selectMinFreeSpace() (int64, error) {
 	if c.MinFreeSpace > 0 {
 		return int64(c.MinFreeSpace), nil
 	}
-	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(c.StateDirectory, &fileSystem); err != nil {
-		return 0, fmt.Errorf("statfs %s: %w", c.StateDirectory, err)
-	}
-	return min(int64(fileSystem.Blocks*uint64(fileSystem.Bsize)/capacityDivisor), maxDefault), nil
+	space, err := durable.ReadSpace(c.StateDirectory)
+	return min(space.TotalBytes/capacityDivisor, maxDefault), err
 }

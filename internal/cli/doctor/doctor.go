@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/daemon/monitoring"
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer"
 )
@@ -182,16 +182,16 @@ func checkClock(status peer.Status, now time.Time) Finding {
 }
 
 func checkDisk(stateDirectory, role string) Finding {
-	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(stateDirectory, &fileSystem); err != nil {
+	space, err := durable.ReadSpace(stateDirectory)
+	if err != nil {
 		return Finding{
 			"disk", Failure, fmt.Sprintf("read the free space of %s: %v", stateDirectory, err), "check the file system",
 		}
 	}
-	freeSpace := fileSystem.Bavail * uint64(fileSystem.Bsize)
+	freeSpace := uint64(space.FreeBytes)
 	message := fmt.Sprintf("%s free in %s", humanize.Bytes(freeSpace), stateDirectory)
-	if fileSystem.Files > 0 && fileSystem.Ffree < minFreeInodeCount {
-		message = fmt.Sprintf("%d free inodes in %s", fileSystem.Ffree, stateDirectory)
+	if space.TotalInodeCount > 0 && space.FreeInodeCount < minFreeInodeCount {
+		message = fmt.Sprintf("%d free inodes in %s", space.FreeInodeCount, stateDirectory)
 		return Finding{"disk", Warning, message, "delete files on that file system"}
 	}
 	if freeSpace < minFreeSpace {

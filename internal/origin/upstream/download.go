@@ -15,9 +15,9 @@ import (
 	"sync"
 
 	"github.com/dustin/go-humanize"
-	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/concurrency/parallel"
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/archive"
@@ -187,11 +187,11 @@ func (d *releaseDownload) downloadPool(ctx context.Context) error {
 
 // checkFreeSpace requires room for the download and for the origin's copy of it.
 func (d *releaseDownload) checkFreeSpace(downloadBytes int64) error {
-	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(string(d.objects), &fileSystem); err != nil {
-		return os.NewSyscallError("statfs", err)
+	space, err := durable.ReadSpace(string(d.objects))
+	if err != nil {
+		return err
 	}
-	freeBytes, requiredBytes := fileSystem.Bavail*uint64(fileSystem.Bsize), 2*uint64(downloadBytes)
+	freeBytes, requiredBytes := uint64(space.FreeBytes), 2*uint64(downloadBytes)
 	if freeBytes < requiredBytes {
 		return fmt.Errorf("the release needs %s in %s, but %s are free; select fewer architectures or components",
 			humanize.Bytes(requiredBytes), path.Dir(d.config.Directory), humanize.Bytes(freeBytes))

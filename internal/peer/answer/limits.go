@@ -8,8 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sys/unix"
-
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/peer/gateway"
 )
 
@@ -49,12 +48,9 @@ func (a *Archive) updateDownloadRate(clientRate int64, countChange int) {
 
 // CheckFreeSpace returns [gateway.ErrSpaceRequired] unless requiredSpace bytes are free for the state directory.
 func (a *Archive) CheckFreeSpace(requiredSpace int64) error {
-	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(a.StateDirectory, &fileSystem); err != nil {
-		return fmt.Errorf("statfs %s: %w", a.StateDirectory, err)
+	space, err := durable.ReadSpace(a.StateDirectory)
+	if err == nil && space.FreeBytes < requiredSpace {
+		return fmt.Errorf("%w: expected %d free bytes, actual %d", gateway.ErrSpaceRequired, requiredSpace, space.FreeBytes)
 	}
-	if freeSpace := int64(fileSystem.Bavail * uint64(fileSystem.Bsize)); freeSpace < requiredSpace {
-		return fmt.Errorf("%w: expected %d free bytes, actual %d", gateway.ErrSpaceRequired, requiredSpace, freeSpace)
-	}
-	return nil
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"strings"
 
 	"pkgswarm/internal/format/aptprotocol"
@@ -17,6 +18,9 @@ import (
 
 // indexCopyCount counts the peer's copy of an index, the method's and apt's.
 const indexCopyCount = 3
+
+// Generation implements [gateway.Archive].
+func (a *Archive) Generation() uint64 { return a.Resolver.Catalog.Generation() }
 
 // OpenForApt implements [gateway.Archive].
 func (a *Archive) OpenForApt(ctx context.Context, request aptprotocol.Request) (gateway.File, error) {
@@ -46,6 +50,10 @@ func (a *Archive) OpenForApt(ctx context.Context, request aptprotocol.Request) (
 
 func (a *Archive) openRequestedFile(ctx context.Context, request aptprotocol.Request) (gateway.File, error) {
 	if request.SHA256 == "" {
+		// Only a release file may exceed the store's limits.
+		if name := path.Base(request.Path); name != "InRelease" && name != "Release" {
+			return a.Open(ctx, request.Path)
+		}
 		file, err := a.openRelease(ctx, request)
 		if !errors.Is(err, gateway.ErrNotFound) {
 			a.RecordTLSUse(ctx) // After a change from http to https, apt keeps its lists and requests no index.

@@ -28,6 +28,8 @@ type Archive interface {
 	Open(ctx context.Context, path string) (File, error)
 	// OpenForApt is like Open for a request of the apt method. It may return an [UncompressedFile].
 	OpenForApt(ctx context.Context, request aptprotocol.Request) (File, error)
+	// Generation returns the number of the current generation.
+	Generation() uint64
 }
 
 // File is immutable content that may still be arriving. One goroutine uses it

@@ -131,6 +131,8 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
 	}
 }
 
+func (*fakeArchive) Generation() uint64 { return 1 }
+
 func (a *fakeArchive) OpenForApt(ctx context.Context, request aptprotocol.Request) (File, error) {
 	a.plainSize.Store(request.Plain.Size)
 	return a.Open(ctx, request.Path)

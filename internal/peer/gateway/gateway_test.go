@@ -227,6 +227,8 @@ func TestFailureBeforeTheBodyGivesEmpty503AndKeepsTheConnection(t *testing.T) {
 			// One full stall timeout for each request would exceed testTimeout.
 			for range 150 {
 				client.sendRequest("GET /file")
+			}
+			for range 150 {
 				client.expectResponse(503, nil)
 			}
 		})

@@ -37,6 +37,7 @@ const halfClosedTimeoutDivisor = 10
 type queuedRequest struct {
 	header           []byte
 	route            route
+	arrivalTime      time.Time
 	hasReadAheadSlot bool
 	// opening is nil unless the request's file is opened ahead of its response.
 	opening *fileOpening
@@ -45,6 +46,8 @@ type queuedRequest struct {
 // fileOpening is an asynchronous call of [Archive.Open].
 type fileOpening struct {
 	cancel context.CancelCauseFunc
+	// generation was current before the call.
+	generation uint64
 	// done is closed when file and err are set.
 	done chan struct{}
 	file File
@@ -53,7 +56,7 @@ type fileOpening struct {
 
 func (g *gateway) startOpening(ctx context.Context, request *http.Request) *fileOpening {
 	ctx, cancel := context.WithCancelCause(ctx)
-	opening := &fileOpening{cancel: cancel, done: make(chan struct{})}
+	opening := &fileOpening{cancel: cancel, generation: g.Archive.Generation(), done: make(chan struct{})}
 	go func() {
 		stack.Reserve()
 		defer close(opening.done)
@@ -180,6 +183,7 @@ func (c *readAheadConn) readRequests() (isHalfClosed bool) {
 				queued.opening = c.gateway.startOpening(ctx, request)
 			}
 		}
+		queued.arrivalTime = time.Now()
 		c.requests.pushItem(queued)
 		c.headers.pushItem(header)
 		notify.SendSignal(c.headerQueued)

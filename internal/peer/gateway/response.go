@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"pkgswarm/internal/format/aptprotocol"
+	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/transfer/demand"
 )
@@ -33,15 +34,17 @@ const (
 
 var pieceBufferPool = sync.Pool{New: func() any { return new([index.MaxPieceSize]byte) }}
 
-// serveFile answers a request for a file. opening is nil unless the file was opened ahead.
+// serveFile answers a request for a file.
 func (g *gateway) serveFile(
 	connection *readAheadConn,
 	writer http.ResponseWriter,
 	request *http.Request,
-	opening *fileOpening,
+	queued *queuedRequest,
 ) {
-	path := parseArchivePath(request)
-	if opening == nil {
+	path, opening := parseArchivePath(request), queued.opening
+	// The generations that a connection sees never go backward. A request of the apt method names its content.
+	if opening == nil ||
+		opening.generation != g.Archive.Generation() && !debian.IsImmutablePath(path) && !isFromAptMethod(request) {
 		opening = g.startOpening(connection.ctx, request)
 		defer opening.close()
 	}
@@ -51,6 +54,7 @@ func (g *gateway) serveFile(
 	if connection.stallCount > 0 {
 		// This file was fetched during those stalls too. Do not repeat the wait for each file.
 		timeout /= stalledTimeoutDivisor * time.Duration(min(connection.stallCount, maxStallCount))
+		timeout = max(timeout, g.StallTimeout-time.Since(queued.arrivalTime))
 	}
 	stallTimer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("%w for %v", ErrStalled, g.StallTimeout)) })
 	defer stallTimer.Stop()
@@ -163,8 +167,12 @@ func (r *fileResponse) sendFile(request *http.Request, opening *fileOpening) err
 		file.setHeader(r.Header())
 	}
 	http.ServeContent(r, request, "", r.file.ModTime(), io.NewSectionReader(r, 0, r.file.Size()))
-	if r.err == nil && r.file.Size() == 0 {
+	switch {
+	case r.err != nil:
+	case r.file.Size() == 0:
 		r.err = r.file.WaitComplete(r.ctx)
+	case request.Method == http.MethodHead: // As for GET, the first piece shows that a source has the file.
+		_, r.err = r.file.ReadAt(demand.WithPartialRead(r.ctx), r.pieceBuffer, 0)
 	}
 	if r.err == nil {
 		r.sendHeader()

@@ -79,9 +79,9 @@ func (g *gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		case routeReleaseFile:
 			// Two versions can have the same modification time, so If-Range cannot tell them apart.
 			request.Header.Del("Range")
-			g.serveFile(connection, writer, request, nil)
+			g.serveFile(connection, writer, request, queued)
 		case routeFile:
-			g.serveFile(connection, writer, request, queued.opening)
+			g.serveFile(connection, writer, request, queued)
 		}
 	})
 }

@@ -291,9 +291,16 @@ func (s *Switcher) RequestAllSections() {
 	head, _ := s.config.Catalog.Head()
 	for _, section := range head.Sections {
 		if !slices.Contains(s.config.Catalog.LoadedSections(), section.Name) {
-			s.requestSection(section.Name)
-			s.changes.NotifyAll()
+			s.RequestSection(section.Name)
 		}
+	}
+}
+
+// RequestSection makes the peer follow the section with name, also if only a later generation has it. It does not wait.
+func (s *Switcher) RequestSection(name string) {
+	if !s.usesSection(name) {
+		s.requestSection(name)
+		s.changes.NotifyAll()
 	}
 }
 

@@ -28,8 +28,7 @@ import (
 
 const (
 	formatVersion = 1
-	// backupSuffix names a second copy, which is read if the first is missing or damaged. Only its hold and
-	// served generations are always current.
+	// backupSuffix names a second copy, which is read if the first is missing or damaged.
 	backupSuffix      = ".backup"
 	saveRetryInterval = time.Second
 )
@@ -49,6 +48,8 @@ type State struct {
 	MaxStoreSize int64 `json:"max_store_size,omitempty"`
 	// RequestedSections lists the index sections that clients have asked for.
 	RequestedSections []string `json:"requested_sections"`
+	// LostHashes lists the live contents that have left the store, and are yet to be fetched again.
+	LostHashes []index.Hash `json:"lost_hashes,omitempty"`
 	// UsedIndexes maps the path of each apt index that clients use to the day of its last request.
 	UsedIndexes map[string]int64 `json:"used_indexes"`
 	// Contacts lists reachable peers, newest last, for use without a tracker.
@@ -79,8 +80,6 @@ type File struct {
 	mutex sync.Mutex
 	// hasFailedWrite is set if the files may differ from current. mutex guards it.
 	hasFailedWrite bool
-	// backup is the state that this process has last written to the backup, or nil. mutex guards it.
-	backup *State
 	// saveFailed is signaled after each failed write.
 	saveFailed chan struct{}
 }
@@ -215,13 +214,8 @@ func (f *File) writeState(state *State) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", f.path, err)
 	}
-	if f.backup == nil || f.backup.HeldHead != state.HeldHead || f.backup.ServedGeneration != state.ServedGeneration ||
-		!reflect.DeepEqual(f.backup.ServedHistory, state.ServedHistory) {
-		f.backup = nil
-		if err := durable.WriteFile(f.path+backupSuffix, encoded, 0o600); err != nil {
-			return err
-		}
-		f.backup = state
+	if err := durable.WriteFile(f.path+backupSuffix, encoded, 0o600); err != nil {
+		return err
 	}
 	return durable.WriteFile(f.path, encoded, 0o600)
 }

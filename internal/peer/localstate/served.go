@@ -53,8 +53,13 @@ func (s *State) TrimServedHistory(lowestGeneration uint64) {
 	s.ServedHistory = &trimmed
 }
 
-// ClearServedHistory removes every generation. It does not change ServedGeneration.
-func (s *State) ClearServedHistory() { s.ServedHistory = &ServedHistory{} }
+// ClearServedHistory removes every generation but ServedGeneration, which stays protected once a later one is served.
+func (s *State) ClearServedHistory() {
+	s.ServedHistory = &ServedHistory{}
+	if s.ServedGeneration > 0 {
+		s.ServedHistory.Generations = []uint64{s.ServedGeneration}
+	}
+}
 
 // mergeServedRecords completes the history of a loaded state. An earlier release recorded only ServedGeneration, and
 // another file can name a later one, copiedGeneration. In both cases every generation up to that counts as served.

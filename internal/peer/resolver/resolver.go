@@ -49,6 +49,7 @@ type Switcher interface {
 	WaitUntilIdle(ctx context.Context)
 	IsPending() bool
 	LoadSection(ctx context.Context, name string) error
+	RequestSection(name string)
 	RequestAllSections()
 }
 
@@ -191,13 +192,21 @@ func (resolved *Resolution) resolveAlias(generation catalog.Reader) error {
 // section of the path's architecture, and the retired entries. If that fails, the error is not [gateway.ErrNotFound].
 // If no tracker confirms the head, an unknown path waits up to serverTimeout for the origin and the mirrors.
 func (r *Resolver) ResolvePath(ctx context.Context, path string, serverTimeout time.Duration) (Resolution, error) {
-	return r.resolveInSections(ctx, path, serverTimeout, func() []string { return []string{debian.InferSection(path)} })
+	section := debian.InferSection(path)
+	resolved, err := r.resolveInSections(ctx, path, serverTimeout, func() []string { return []string{section} })
+	if err == nil && section != "" && resolved.Section != section && !debian.IsIndexPath(path) {
+		// An index may list the package later, which moves it there. Only a loaded section protects it.
+		r.Switcher.RequestSection(section)
+	}
+	return resolved, err
 }
 
 // ResolveInAnySection is like ResolvePath. If the name of a package or by-hash path does
-// not tell its section, it loads one section after another until one has the path.
+// not name a section of the head, it loads one section after another until one has the path.
 func (r *Resolver) ResolveInAnySection(ctx context.Context, path string) (Resolution, error) {
-	if debian.InferSection(path) != "" || !debian.IsImmutablePath(path) ||
+	head, _ := r.Catalog.Head()
+	section := debian.InferSection(path)
+	if _, isInHead := head.FindSection(section); section != "" && isInHead || !debian.IsImmutablePath(path) ||
 		strings.HasSuffix(path, "_all.deb") || strings.Contains(path, "/i18n/") {
 		return r.ResolvePath(ctx, path, unknownPathServerTimeout)
 	}

@@ -62,10 +62,18 @@ type Policy struct {
 	mutex        sync.Mutex
 	lostHashes   []index.Hash
 	failedHashes map[index.Hash]bool
+	// unrepairedHashes has both, and those whose refetch is running. mutex guards it.
+	unrepairedHashes map[index.Hash]bool
 }
 
 // New returns a policy, which deletes nothing until it runs.
-func New(config Config) *Policy { return &Policy{config: config, failedHashes: map[index.Hash]bool{}} }
+func New(config Config) *Policy {
+	failedHashes := map[index.Hash]bool{}
+	for _, contentHash := range config.Local.State().LostHashes {
+		failedHashes[contentHash] = true
+	}
+	return &Policy{config: config, failedHashes: failedHashes, unrepairedHashes: maps.Clone(failedHashes)}
+}
 
 // Run collects and repairs until ctx is canceled.
 func (p *Policy) Run(ctx context.Context) {
@@ -73,6 +81,7 @@ func (p *Policy) Run(ctx context.Context) {
 	defer workers.Wait()
 	workers.Go(func() { p.runRepairs(ctx) })
 	workers.Go(func() { p.runRepairRetries(ctx) })
+	workers.Go(func() { p.runRepairSaves(ctx) })
 	workers.Go(func() { p.applySizeLimit(ctx) })
 	p.runCollections(ctx)
 }

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
+	"pkgswarm/internal/peer/localstate"
 	"pkgswarm/internal/storage/store"
 )
 
@@ -29,8 +31,8 @@ func (p *Policy) HandleRemoval(contentHash index.Hash) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.lostHashes) < maxQueuedRepairCount {
-		p.lostHashes = append(p.lostHashes, contentHash)
+	if len(p.lostHashes) < maxQueuedRepairCount && len(p.unrepairedHashes) < 2*maxQueuedRepairCount {
+		p.lostHashes, p.unrepairedHashes[contentHash] = append(p.lostHashes, contentHash), true
 		p.changes.NotifyAll()
 	}
 }
@@ -68,6 +70,21 @@ func (p *Policy) runRepairRetries(ctx context.Context) {
 	}
 }
 
+// runRepairSaves records unrepairedHashes, so that the next process continues their repair.
+func (p *Policy) runRepairSaves(ctx context.Context) {
+	var hashes []index.Hash
+	hasChanged := func() bool {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		hashes = slices.SortedFunc(maps.Keys(p.unrepairedHashes), func(a, b index.Hash) int { return bytes.Compare(a[:], b[:]) })
+		return !slices.Equal(hashes, p.config.Local.State().LostHashes)
+	}
+	for p.changes.WaitUntil(ctx, hasChanged) == nil || hasChanged() {
+		p.config.Local.UpdateOrLog(func(state *localstate.State) { state.LostHashes = hashes })
+		notify.WaitForDelay(ctx, repairDelay)
+	}
+}
+
 // ListFailedRepairs returns the hashes for which the last [Policy.RefetchContent] failed.
 func (p *Policy) ListFailedRepairs() []index.Hash {
 	p.mutex.Lock()
@@ -83,8 +100,10 @@ func (p *Policy) RefetchContent(ctx context.Context, contentHash index.Hash) err
 	defer p.mutex.Unlock()
 	if err == nil {
 		delete(p.failedHashes, contentHash)
+		delete(p.unrepairedHashes, contentHash)
+		p.changes.NotifyAll()
 	} else if !p.failedHashes[contentHash] && len(p.failedHashes) < maxQueuedRepairCount {
-		p.failedHashes[contentHash] = true
+		p.failedHashes[contentHash], p.unrepairedHashes[contentHash] = true, true
 		p.changes.NotifyAll()
 	}
 	return err

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/godbus/dbus/v5"
+
+	"pkgswarm/internal/concurrency/notify"
 )
 
 const (
@@ -49,18 +51,19 @@ func WatchConditions(ctx context.Context, logger *slog.Logger, onChange func(Con
 			onChange(conditions)
 		}
 	}
+	// The last answer outlasts a connection, because a restart of the bus does not change the host's network.
+	metered := &busProperty{service: networkManager, name: "Metered"}
 	for ctx.Err() == nil {
-		logger.Debug("no connection to the system bus", "error", watchBus(ctx, reportChange))
-		reportChange(Conditions{IsOnBattery: isHostOnBattery()})
-		select {
-		case <-ctx.Done():
-		case <-time.After(powerSupplyInterval):
-		}
+		logger.Debug("no connection to the system bus", "error", watchBus(ctx, metered, reportChange))
+		reportChange(Conditions{IsMetered: isMetered(metered.value), IsOnBattery: isHostOnBattery()})
+		notify.WaitForDelay(ctx, powerSupplyInterval)
 	}
 }
 
+func isMetered(value any) bool { return value == meteredYes || value == meteredGuessYes }
+
 // watchBus reads the conditions after each signal of their services, until the connection ends.
-func watchBus(ctx context.Context, onRead func(Conditions)) error {
+func watchBus(ctx context.Context, metered *busProperty, onRead func(Conditions)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	setupTimer := time.AfterFunc(busTimeout, cancel)
@@ -83,7 +86,7 @@ func watchBus(ctx context.Context, onRead func(Conditions)) error {
 		}
 	}
 	setupTimer.Stop()
-	metered := busProperty{service: networkManager, name: "Metered"}
+	metered.pendingCall = nil
 	onBattery := busProperty{service: uPower, name: "OnBattery"}
 	for isOpen := true; isOpen; {
 		isMeteredCurrent, isBatteryCurrent := metered.refreshValue(bus), onBattery.refreshValue(bus)
@@ -96,8 +99,7 @@ func watchBus(ctx context.Context, onRead func(Conditions)) error {
 		if !isMeteredCurrent || !isBatteryCurrent {
 			nextRead = time.After(busRetryDelay)
 		}
-		isMetered := metered.value == meteredYes || metered.value == meteredGuessYes
-		onRead(Conditions{IsMetered: isMetered, IsOnBattery: isOnBattery})
+		onRead(Conditions{IsMetered: isMetered(metered.value), IsOnBattery: isOnBattery})
 		select {
 		case _, isOpen = <-signals:
 		case <-nextRead:

@@ -10,8 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 )
 
@@ -74,15 +73,11 @@ func (c freeCapacity) countMissingInodes(limits spaceLimits) int64 {
 }
 
 func (s *Store) readFreeSpace() (freeCapacity, error) {
-	var status unix.Statfs_t
-	err := unix.Statfs(s.disk.partialDirectory, &status)
+	space, err := durable.ReadSpace(s.disk.partialDirectory)
 	if errors.Is(err, fs.ErrNotExist) && s.disk.createDirectories() == nil {
-		err = unix.Statfs(s.disk.partialDirectory, &status)
+		space, err = durable.ReadSpace(s.disk.partialDirectory)
 	}
-	if err != nil {
-		return freeCapacity{}, &fs.PathError{Op: "statfs", Path: s.disk.partialDirectory, Err: err}
-	}
-	return freeCapacity{int64(status.Bavail * uint64(status.Bsize)), status.Ffree, status.Files}, nil
+	return freeCapacity{space.FreeBytes, space.FreeInodeCount, space.TotalInodeCount}, err
 }
 
 // computeDeficit returns the bytes to evict before blob fits. The caller holds s.mutex.

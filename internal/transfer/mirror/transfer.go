@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 )
@@ -158,9 +157,7 @@ func (t *transfer) openBody(ctx context.Context, path string, offset, endOffset 
 		if f.UsesSpareCapacity {
 			p.spareBytes.Add(int64(byteCount))
 		}
-		if delay := p.downloadLimit.ChargeBytes(byteCount); delay > 0 {
-			notify.WaitForDelay(ctx, delay)
-		}
+		p.downloadLimit.WaitAfterBytes(ctx, byteCount)
 		if byteCount > 0 {
 			t.activeAt = time.Now()
 		}

@@ -2,9 +2,12 @@
 package ratelimit
 
 import (
+	"context"
 	"math"
 	"sync"
 	"time"
+
+	"pkgswarm/internal/concurrency/notify"
 )
 
 // burstTime is the time whose tokens a [Bucket] holds. It covers a session's round trip.
@@ -17,6 +20,7 @@ type Bucket struct {
 	bytesPerSecond float64
 	tokens         float64
 	updatedAt      time.Time
+	rateChanges    notify.Broadcast
 }
 
 // SetRate replaces the limit. Zero removes it.
@@ -24,7 +28,10 @@ func (b *Bucket) SetRate(bytesPerSecond int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.addTokens()
-	b.bytesPerSecond = float64(bytesPerSecond)
+	if b.bytesPerSecond != float64(bytesPerSecond) {
+		b.bytesPerSecond = float64(bytesPerSecond)
+		b.rateChanges.NotifyAll()
+	}
 }
 
 func (b *Bucket) addTokens() {
@@ -43,6 +50,23 @@ func (b *Bucket) ChargeBytes(byteCount int) time.Duration {
 	b.addTokens()
 	b.tokens -= float64(byteCount)
 	return time.Duration(max(-b.tokens, 0) / b.bytesPerSecond * float64(time.Second))
+}
+
+// WaitAfterBytes is like [Bucket.ChargeBytes], but waits for the delay, which follows the changes of the rate.
+func (b *Bucket) WaitAfterBytes(ctx context.Context, byteCount int) {
+	for ; byteCount > 0 || ctx.Err() == nil; byteCount = 0 {
+		rateChanged := b.rateChanges.Changed()
+		delay := b.ChargeBytes(byteCount)
+		if delay <= 0 {
+			return
+		}
+		select {
+		case <-rateChanged:
+		case <-ctx.Done():
+		case <-time.After(delay):
+			return
+		}
+	}
 }
 
 // CountAvailableBytes returns the bytes that may arrive now. It is negative after an excess.

@@ -1,0 +1,7 @@
+# Tests that changed with the export's and the store's fixes
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestEveryUnknownContentIsPreservedUntilItIsWithdrawn` | It also expects the copy of stored content to be preserved. | An export no longer owns such a copy. |
+| `TestMovedExportWithoutAStagingTreeOpensOnlyWithoutForeignFiles` | Its set-up deletes the staging tree with `os.RemoveAll`. | `RemoveStagingTrees` is gone. |
+| `TestFailureBeforeTheBodyGivesEmpty503AndKeepsTheConnection` | It pipelines its 150 requests. | It required the short timeout for requests that arrive after a stall, which `request-after-stall-has-full-timeout.py` forbids. |
