@@ -21,5 +21,7 @@ func ReadSpace(path string) (Space, error) {
 	}
 	// The counts are in fragments. Bsize is only the preferred size of a transfer.
 	fragmentSize := uint64(status.Frsize)
-	return Space{int64(status.Bavail * fragmentSize), int64(status.Blocks * fragmentSize), status.Ffree, status.Files}, nil
+	return Space{
+		int64(status.Bavail * fragmentSize), int64(status.Blocks * fragmentSize), status.Ffree, status.Files,
+	}, nil
 }

@@ -50,7 +50,8 @@ func (a *Archive) updateDownloadRate(clientRate int64, countChange int) {
 func (a *Archive) CheckFreeSpace(requiredSpace int64) error {
 	space, err := durable.ReadSpace(a.StateDirectory)
 	if err == nil && space.FreeBytes < requiredSpace {
-		return fmt.Errorf("%w: expected %d free bytes, actual %d", gateway.ErrSpaceRequired, requiredSpace, space.FreeBytes)
+		return fmt.Errorf("%w: expected %d free bytes, actual %d",
+			gateway.ErrSpaceRequired, requiredSpace, space.FreeBytes)
 	}
 	return err
 }

@@ -82,8 +82,8 @@ func (e *Exporter) removeCorruptSources(sources []store.LinkSource) {
 			continue
 		}
 		relativePath := source.Path[len(e.directory)+1:]
-		if actualHash := hashFileOnDisk(source.Path); actualHash == source.Blob.SHA256 || actualHash == (index.Hash{}) ||
-			isInMount(e.directory, relativePath) {
+		if actualHash := hashFileOnDisk(source.Path); actualHash == source.Blob.SHA256 ||
+			actualHash == (index.Hash{}) || isInMount(e.directory, relativePath) {
 			continue
 		} else if e.isOwnLink(relativePath) {
 			_ = os.Remove(source.Path)

@@ -211,8 +211,8 @@ func visitFiles(root string, visit func(relativePath string, info fs.FileInfo) e
 
 // isInMount reports whether a mount lies between directory and its file at relativePath.
 func isInMount(directory, relativePath string) bool {
-	return relativePath != "." &&
-		(durable.IsMountPoint(filepath.Join(directory, relativePath)) || isInMount(directory, filepath.Dir(relativePath)))
+	return relativePath != "." && (durable.IsMountPoint(filepath.Join(directory, relativePath)) ||
+		isInMount(directory, filepath.Dir(relativePath)))
 }
 
 func ignoreNotExist(err error) error {

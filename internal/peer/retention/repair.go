@@ -76,7 +76,8 @@ func (p *Policy) runRepairSaves(ctx context.Context) {
 	hasChanged := func() bool {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		hashes = slices.SortedFunc(maps.Keys(p.unrepairedHashes), func(a, b index.Hash) int { return bytes.Compare(a[:], b[:]) })
+		hashes = slices.SortedFunc(maps.Keys(p.unrepairedHashes),
+			func(a, b index.Hash) int { return bytes.Compare(a[:], b[:]) })
 		return !slices.Equal(hashes, p.config.Local.State().LostHashes)
 	}
 	for p.changes.WaitUntil(ctx, hasChanged) == nil || hasChanged() {
