@@ -185,6 +185,7 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 		return err
 	}
 	defer o.catalog.Close()
+	o.catalog.ReadExpiryTime = func() time.Time { return o.states.Roster().LastExpiryTime() }
 	storeOptions := store.Options{
 		IsProtected: o.collector.IsReferenced, OnRemove: o.handleRemoval, Logger: o.Logger,
 		OnRestore: func(index.Blob) { notify.SendSignal(o.restoreRequests) },

@@ -69,6 +69,10 @@ func (o *origin) changeRoster(ctx context.Context, change RosterChange, _ contro
 	if err := o.waitForRelease(ctx); err != nil {
 		return RosterResult{}, err
 	}
+	// The scan precedes rosterMutex, so that it delays no withdrawal.
+	if err := o.checkAbsentFromArchive(ctx, change.ExpireWithdrawals); err != nil {
+		return RosterResult{}, err
+	}
 	result, err := o.applyRosterChange(ctx, change)
 	if len(result.Withdrawn) > 0 {
 		// A node may deliver the files until the confirmations that preceded the commit have expired.

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/archive"
 )
 
 // resolveTarget returns the hash that target spells, or that of the live or retained file at the path target.
@@ -121,9 +123,37 @@ func (o *origin) checkPastRetention(hashes []index.Hash) error {
 				contentHash, record.Path))
 		}
 		if omittedPath, found := published.OmittedPaths[contentHash]; found {
-			return fmt.Errorf("the withdrawal of %s cannot expire while the archive has %s; "+
-				"remove it, publish and synchronize the mirrors", contentHash, omittedPath)
+			return newArchivedContentError(contentHash, omittedPath)
 		}
 	}
 	return nil
+}
+
+// checkAbsentFromArchive refuses the expiry of content that has returned to the archive since the last publish.
+func (o *origin) checkAbsentFromArchive(ctx context.Context, hashes []index.Hash) error {
+	directory := o.archive.SelectPath()
+	if len(hashes) == 0 || directory == "" || o.follower != nil {
+		return nil
+	}
+	isPublished := func(filePath string, size int64) bool {
+		record, found, _ := o.catalog.Lookup(filePath)
+		return found && !record.Retired && record.Size == size
+	}
+	return o.archive.Monitor.Try(ctx, directory, func(ctx context.Context) error {
+		paths, err := archive.HashFiles(ctx, directory, isPublished)
+		if err != nil {
+			return fmt.Errorf("a withdrawal expires only if the archive is readable: %w", err)
+		}
+		for _, contentHash := range hashes {
+			if filePath, found := paths[contentHash]; found {
+				return newArchivedContentError(contentHash, filePath)
+			}
+		}
+		return nil
+	})
+}
+
+func newArchivedContentError(contentHash index.Hash, filePath string) error {
+	return fmt.Errorf("the withdrawal of %s cannot expire while the archive has %s; "+
+		"remove it, publish and synchronize the mirrors", contentHash, filePath)
 }

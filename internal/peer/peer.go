@@ -165,6 +165,9 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		return err
 	}
 	defer p.states.Close()
+	if config.KeyPath != "" {
+		p.catalog.ReadExpiryTime = func() time.Time { return p.states.Roster().LastExpiryTime() }
+	}
 	closeReplicaRole, err := p.openReplicaRole()
 	if err != nil {
 		return err

@@ -1,6 +1,9 @@
 package index
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // WithdrawnPath is where servers keep the result of [Roster.EncodeWithdrawn]. The file is not signed.
 // Only apt's scripts read it, where pkgswarm cannot start, and only to refuse packages.
@@ -17,6 +20,11 @@ func (r Roster) EncodeWithdrawn() []byte {
 
 // ExpirySetting has no value. Its change time is that of the last expiry of a withdrawal.
 var ExpirySetting = Setting{deriveSettingKey("expiry")}
+
+// LastExpiryTime returns a time after which no withdrawal has expired.
+func (r Roster) LastExpiryTime() time.Time {
+	return time.UnixMilli(int64(r.changeTimes.lookup(ExpirySetting.key)))
+}
 
 // MayHaveExpired reports whether the withdrawal of contentHash, which r lacks, may have ended by an expiry.
 // Otherwise it was undone after the last expiry.

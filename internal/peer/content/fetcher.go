@@ -176,7 +176,20 @@ func (f *Fetcher) completeFile(ctx context.Context, entry index.Entry, file *sto
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
+	// The downloader itself would notice a withdrawal only at the next piece that it stores.
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel(nil)
+	watcher.Go(func() {
+		if err := file.WaitComplete(ctx); errors.Is(err, store.ErrWithdrawn) {
+			cancel(err)
+		}
+	})
 	if err := f.Downloader.Fetch(ctx, f.LocateEntry(entry)); err != nil {
+		if cause := context.Cause(ctx); errors.Is(cause, store.ErrWithdrawn) {
+			err = cause
+		}
 		return fmt.Errorf("%s: %w", entry.Path, err)
 	}
 	return nil

@@ -12,6 +12,7 @@ package catalog
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"pkgswarm/internal/storage/boltfile"
 )
@@ -23,6 +24,10 @@ var ErrCorrupt = boltfile.ErrDamaged
 type Catalog struct {
 	// Reader queries the generation that is current at the time of each call.
 	Reader
+	// ReadExpiryTime, unless nil, returns [index.Roster.LastExpiryTime]. A content server sets it before it calls
+	// CatchUp. The first generation after an expiry then keeps only the retired entries that the publisher lists,
+	// because any other may be the withdrawn file.
+	ReadExpiryTime func() time.Time
 
 	path    string
 	current atomic.Pointer[revision]

@@ -79,12 +79,13 @@ func (c *Catalog) stageHead(
 	}()
 	// A stolen key may have signed the entries of an earlier epoch, so no delta is applied to them.
 	isTrusted := index.ComputeEpoch(base.head.Generation) == index.ComputeEpoch(head.Generation)
+	revokesRetired := base.precedesEpochOf(head) || c.followsExpiry(base.head, head)
 	group, fetchContext := errgroup.WithContext(ctx)
 	for _, section := range filter.selectSections(head) {
 		update := &sectionUpdate{section: section, fetch: fetch}
 		updates = append(updates, update)
-		group.Go(func() error { return update.fetchObjects(fetchContext, base, isTrusted) })
-		if base.precedesEpochOf(head) && section.Retired.Size > 0 {
+		group.Go(func() error { return update.fetchObjects(fetchContext, base, isTrusted && !revokesRetired) })
+		if revokesRetired && section.Retired.Size > 0 {
 			// The list replaces the revoked entries. After a failure, LoadRetired applies it.
 			group.Go(func() error {
 				location := index.LocateObject(section.Retired, section.Generation)
@@ -100,6 +101,9 @@ func (c *Catalog) stageHead(
 	stager, err := newStager(ctx, base, head)
 	if err != nil {
 		return nil, err
+	}
+	if revokesRetired {
+		stager.revokeRetired()
 	}
 	for _, update := range updates {
 		if err := update.stageObjects(ctx, stager); err != nil {
@@ -120,6 +124,11 @@ func (c *Catalog) stageHead(
 	return stager.next, stager.finishRevision(ctx)
 }
 
+func (c *Catalog) followsExpiry(current, next index.Head) bool {
+	return c.ReadExpiryTime != nil && current.Generation > 0 && next.Generation > current.Generation &&
+		c.ReadExpiryTime().After(current.Time)
+}
+
 // sectionUpdate holds the objects that bring one section up to date: a snapshot,
 // deltas in order of application, or neither.
 type sectionUpdate struct {
@@ -127,7 +136,7 @@ type sectionUpdate struct {
 	fetch    FetchFunc
 	snapshot *objectReader
 	deltas   []*objectReader
-	// retired is nil unless the update begins an epoch.
+	// retired is nil unless the update revokes the retired entries.
 	retired *objectReader
 	// isGapless is set if the update omits no generation that changed the section. A rollback
 	// repeats a snapshot, so equal snapshots do not imply that.

@@ -7,7 +7,8 @@ import (
 	"pkgswarm/internal/format/index"
 )
 
-// epochStart identifies the first revision of the current epoch, which follows the theft of a signing key.
+// epochStart identifies the first revision of the current epoch, which follows the theft of a signing key,
+// or else the later revision that has followed the expiry of a withdrawal.
 type epochStart struct {
 	Number uint64 `json:"number"`
 	// LastRowID is that of the preceding revision.

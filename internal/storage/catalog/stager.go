@@ -45,10 +45,6 @@ func newStager(ctx context.Context, base *revision, head index.Head) (*stager, e
 		Number: base.Number + 1, LastRowID: base.LastRowID, HistoryStart: base.HistoryStart,
 		SupersededRetiredLists: base.SupersededRetiredLists, EpochStart: base.EpochStart,
 	}
-	if base.precedesEpochOf(head) {
-		record.SupersededRetiredLists = nil
-		record.EpochStart = epochStart{Number: record.Number, LastRowID: base.LastRowID}
-	}
 	if base.head.Generation == 0 {
 		record.HistoryStart = HistoryStart{
 			Generation: head.Generation, NextPieceNumber: head.NextPieceNumber,
@@ -56,7 +52,17 @@ func newStager(ctx context.Context, base *revision, head index.Head) (*stager, e
 		}
 	}
 	next := &revision{revisionRecord: record, database: base.database, head: head}
-	return &stager{committed: base, base: base, next: next, learnedGenerations: map[uint64]bool{}}, nil
+	s := &stager{committed: base, base: base, next: next, learnedGenerations: map[uint64]bool{}}
+	if base.precedesEpochOf(head) {
+		s.revokeRetired()
+	}
+	return s, nil
+}
+
+// revokeRetired revokes each row of base that is retired in the next revision. It precedes the first change.
+func (s *stager) revokeRetired() {
+	s.next.SupersededRetiredLists = nil
+	s.next.EpochStart = epochStart{Number: s.next.Number, LastRowID: s.base.LastRowID}
 }
 
 // finishRevision writes the remaining changes and records the released generations.
