@@ -3,6 +3,8 @@ package child
 import (
 	"bufio"
 	"io"
+	"slices"
+	"strings"
 	"sync"
 )
 
@@ -12,6 +14,8 @@ type Client struct {
 	handlerMutex sync.Mutex
 	// handlers has one function for each unanswered request of a URI, oldest first.
 	handlers map[string][]func(Message)
+	// hasExited makes every request fail.
+	hasExited bool
 }
 
 // NewClient returns a client of the method that reads output.
@@ -24,8 +28,32 @@ func (c *Client) SendRequest(acquire Message, handleMessage func(Message)) {
 	uri := acquire.LookupValue("URI")
 	c.handlerMutex.Lock()
 	c.handlers[uri] = append(c.handlers[uri], handleMessage)
+	hasExited := c.hasExited
 	c.handlerMutex.Unlock()
-	c.WriteMessage(acquire)
+	if hasExited {
+		c.failRequest(uri)
+	} else {
+		c.WriteMessage(acquire)
+	}
+}
+
+// handleExit fails each unanswered request, and each later one.
+func (c *Client) handleExit() {
+	var uris []string
+	c.handlerMutex.Lock()
+	c.hasExited = true
+	for uri, handlers := range c.handlers {
+		uris = append(uris, slices.Repeat([]string{uri}, len(handlers))...)
+	}
+	c.handlerMutex.Unlock()
+	for _, uri := range uris {
+		c.failRequest(uri)
+	}
+}
+
+func (c *Client) failRequest(uri string) {
+	scheme, _, _ := strings.Cut(uri, ":")
+	c.DispatchMessage(NewMessage(StatusFailure, uri).WithHeader("Message", "Method "+scheme+" has died unexpectedly!"))
 }
 
 // DispatchMessage passes received to the handler of its request, and reports whether there is one.

@@ -25,7 +25,7 @@ func CanFetchFile(uri string) bool {
 func (f *Fetcher) FetchFile(acquire Message, pool *Pool, parseFile func(path string) bool) bool {
 	uri, outputPath := acquire.LookupValue("URI"), acquire.LookupValue("Filename")
 	if target, err := url.Parse(uri); err == nil && target.Scheme == "file" {
-		return parseFile(target.Path)
+		return !f.Proxies.Configuration.IsSchemeDisabled(uri) && parseFile(target.Path)
 	}
 	os.Remove(outputPath) // apt's own method would resume it.
 	result := f.FetchWithRedirects(f.ReplaceURI(acquire, uri), pool.SelectClient)

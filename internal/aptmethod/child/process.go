@@ -22,7 +22,25 @@ type Process struct {
 
 // StartProcess starts apt's own method for scheme.
 func StartProcess(configuration aptconfig.Configuration, scheme string) (Process, error) {
-	command := exec.Command(filepath.Join(configuration.Lookup("Dir::Bin::Methods"), scheme))
+	return startCommand(exec.Command(filepath.Join(configuration.Lookup("Dir::Bin::Methods"), scheme)), scheme)
+}
+
+// startConfiguredProcess is like [StartProcess], but like apt prefers the administrator's own method for scheme.
+func startConfiguredProcess(configuration aptconfig.Configuration, scheme string) (Process, error) {
+	directory, program := configuration.Lookup("Dir::Bin::Methods"), configuration.Lookup("Dir::Bin::Methods::"+scheme)
+	if program == "" || configuration.StartsPkgswarm(scheme) {
+		return StartProcess(configuration, scheme)
+	}
+	if !filepath.IsAbs(program) {
+		program = filepath.Join(directory, program)
+	}
+	command := exec.Command(program)
+	// A method selects its scheme by its first argument. It may be a wrapper of pkgswarm's launcher.
+	command.Args[0], command.Env = filepath.Join(directory, scheme), append(os.Environ(), "PKGSWARM_USE_STOCK_METHOD=1")
+	return startCommand(command, scheme)
+}
+
+func startCommand(command *exec.Cmd, scheme string) (Process, error) {
 	command.Stderr = os.Stderr
 	input, inputError := command.StdinPipe()
 	output, outputError := command.StdoutPipe()
@@ -44,11 +62,11 @@ func (p Process) sendInterrupt() {
 	p.Input.Close()
 }
 
-// NewPrivateClient configures p with firstMessage, and passes none of its messages to apt.
-func (p Process) NewPrivateClient(firstMessage Message, onExit func()) *Client {
+// NewPrivateClient configures p with firstMessage, and passes none of its messages to apt. If p exits, requests fail.
+func (p Process) NewPrivateClient(firstMessage Message) *Client {
 	client := NewClient(p.Input)
 	client.WriteMessage(firstMessage)
-	go HandleMessages(p.Output, func(received Message) { client.DispatchMessage(received) }, onExit)
+	go HandleMessages(p.Output, func(received Message) { client.DispatchMessage(received) }, client.handleExit)
 	return client
 }
 
@@ -56,7 +74,6 @@ func (p Process) NewPrivateClient(firstMessage Message, onExit func()) *Client {
 type Pool struct {
 	configuration aptconfig.Configuration
 	firstMessage  Message
-	onExit        func()
 
 	mutex         sync.Mutex
 	clients       map[string]*Client
@@ -64,14 +81,9 @@ type Pool struct {
 	isInterrupted bool
 }
 
-// NewPool returns a pool whose processes get firstMessage. The exit of one of them calls onExit.
-func NewPool(firstMessage Message, onExit func()) *Pool {
-	return &Pool{configuration: firstMessage.ParseConfiguration(), firstMessage: firstMessage, onExit: onExit}
-}
-
-// NewTemporaryPool returns a pool whose processes can exit without ending the method.
+// NewTemporaryPool returns a pool whose processes get firstMessage, and can exit without ending the method.
 func NewTemporaryPool(firstMessage Message) *Pool {
-	return NewPool(firstMessage, func() {})
+	return &Pool{configuration: firstMessage.ParseConfiguration(), firstMessage: firstMessage}
 }
 
 // LoadCredentials starts both child methods if auth.conf exists. It must precede DropPrivileges.
@@ -96,7 +108,7 @@ func (p *Pool) SelectClient(usesTLS bool) (*Client, error) {
 		scheme = "https"
 	}
 	if p.clients[scheme] == nil {
-		process, err := StartProcess(p.configuration, scheme)
+		process, err := startConfiguredProcess(p.configuration, scheme)
 		if err != nil {
 			return nil, err
 		}
@@ -104,7 +116,7 @@ func (p *Pool) SelectClient(usesTLS bool) (*Client, error) {
 			p.clients = map[string]*Client{}
 		}
 		p.processes = append(p.processes, process)
-		p.clients[scheme] = process.NewPrivateClient(p.firstMessage, p.onExit)
+		p.clients[scheme] = process.NewPrivateClient(p.firstMessage)
 	}
 	return p.clients[scheme], nil
 }
