@@ -1,6 +1,7 @@
 package aptconfig
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -8,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/sys/unix"
 )
@@ -50,7 +52,11 @@ func (s System) readOtherArchives() ([]Settings, error) {
 // formatSettings returns the content of the settings file.
 func (s System) formatSettings(programPath string, archives []Settings) (string, error) {
 	content := "// Written by \"pkgswarm apt enable\", and removed by \"pkgswarm apt disable\".\n"
-	addSetting := func(name string, value any) { content += fmt.Sprintf("%s \"%v\";\n", name, value) }
+	var encodingError error
+	addSetting := func(name string, value any) {
+		line, err := encodeSetting(name, fmt.Sprint(value))
+		content, encodingError = content+line, cmp.Or(encodingError, err)
+	}
 	for _, method := range launchedMethods {
 		addSetting(formatMethodKey(method.scheme), s.resolvePath(launcherDirectory, method.scheme))
 	}
@@ -72,25 +78,35 @@ func (s System) formatSettings(programPath string, archives []Settings) (string,
 		if err != nil || parsed.Host != address || parsed.Hostname() == "" || parsed.Port() == "" {
 			return "", fmt.Errorf("gateway address %q: expected HOST:PORT", address)
 		}
-		archiveURLs, namedURLs := formatURLs(archive.ArchiveURLs), formatURLs(archive.NamedURLs)
-		for _, value := range []string{s.Root, programPath, address, archive.StateDirectory, archiveURLs, namedURLs} {
-			if strings.ContainsAny(value, "'\"\n") {
-				return "", fmt.Errorf("%q: apt's configuration cannot hold a quote or a newline", value)
+		for _, path := range []string{s.Root, programPath, archive.StateDirectory} {
+			if strings.ContainsFunc(path, unicode.IsControl) || strings.Contains(path, "'") {
+				return "", fmt.Errorf("%q: apt's scripts cannot hold a quote or a control character", path)
 			}
 		}
 		addSetting(formatSettingKey(archive.Name, gatewayName), address)
-		addSetting(formatSettingKey(archive.Name, archiveURLsName), archiveURLs)
-		addSetting(formatSettingKey(archive.Name, namedURLsName), namedURLs)
+		addSetting(formatSettingKey(archive.Name, archiveURLsName), formatURLs(archive.ArchiveURLs))
+		addSetting(formatSettingKey(archive.Name, namedURLsName), formatURLs(archive.NamedURLs))
 		addSetting(formatSettingKey(archive.Name, stateDirectoryName), archive.StateDirectory)
 	}
-	return content, nil
+	return content, encodingError
 }
+
+// encodeSetting is the only encoder of apt's configuration, whose syntax has no escape sequence.
+func encodeSetting(name, value string) (line string, err error) {
+	if strings.ContainsFunc(value, unicode.IsControl) || strings.Contains(value, `"`) {
+		return "", fmt.Errorf("%q: apt's configuration cannot hold a quote or a control character", value)
+	}
+	return name + ` "` + value + "\";\n", nil
+}
+
+// spacePattern matches the printable characters that separate the URLs of a setting.
+var spacePattern = regexp.MustCompile(`\pZ`)
 
 // formatURLs returns the value of a setting with urls. It has no credentials, because the file is world-readable.
 func formatURLs(urls ArchiveURLs) string {
 	var words []string
 	for _, archiveURL := range urls {
-		words = append(words, RemoveCredentials(archiveURL))
+		words = append(words, spacePattern.ReplaceAllStringFunc(RemoveCredentials(archiveURL), url.PathEscape))
 	}
 	slices.Sort(words)
 	return strings.Join(slices.Compact(words), " ")

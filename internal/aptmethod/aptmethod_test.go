@@ -42,8 +42,8 @@ func TestOnlyAPassedHealthCheckExtendsTheWaitForASlowPeer(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	client := gatewayClient{timeout: time.Millisecond}
-	client.settings.GatewayAddress = gateway.Listener.Addr().String()
-	client.runHealthChecks(ctx, idleTimeoutConn{Conn: deadlineConn{onDeadline: cancel}})
+	client.endpoint.Address = gateway.Listener.Addr().String()
+	client.runHealthChecks(ctx, &gatewayConnection{Conn: deadlineConn{onDeadline: cancel}})
 	if actual := checkCount.Load(); actual != firstPassedCheck {
 		t.Errorf("checks before the first extension: expected %d, actual %d", firstPassedCheck, actual)
 	}

@@ -1,9 +1,7 @@
 package aptmethod
 
 import (
-	"bufio"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -40,12 +38,15 @@ type gatewayClient struct {
 	// readResponse returns the result of a download. An error ends the connection.
 	readResponse func(*download, *http.Response) (event, error)
 	// handleResult takes ownership of the download.
-	handleResult  func(*download, event)
-	showProgress  func(d *download, doneBytes int64)
-	readOverrides func() aptprotocol.Overrides
-	installation  *installation
+	handleResult func(*download, event)
+	showProgress func(d *download, doneBytes int64)
+	endpoint     aptprotocol.Gateway
+	installation *installation
 	// isDisabled makes every download fail without a connection.
 	isDisabled bool
+
+	// authenticationFailureCount counts the consecutive connections that have ended without the peer's signature.
+	authenticationFailureCount int
 
 	progress progressFile
 	// isPeerOnHold is set if the last response had [HoldHeader].
@@ -87,18 +88,25 @@ func (c *gatewayClient) useConnection(ctx context.Context, first *download) (isU
 		c.handleFailure(first)
 		return false
 	}
-	connection := idleTimeoutConn{socket, c.timeout}
+	connection := newGatewayConnection(socket, c.timeout)
 	ctx, cancel := context.WithCancel(ctx)
 	unanswered := make(chan *download, aptconfig.MaxPipelineDepth)
-	challenge := rand.Text()
-	go c.sendRequests(ctx, connection, challenge, first, unanswered)
-	go c.runHealthChecks(ctx, connection)
-	failed, err := c.receiveResponses(connection, challenge, unanswered)
+	challenge := connection.sendChallenge(c.settings.GatewayAddress)
+	go c.sendRequests(ctx, connection, first, unanswered)
+	var failed *download
+	if err = connection.authenticatePeer(c.endpoint, challenge); err != nil {
+		failed = <-unanswered
+		c.authenticationFailureCount++
+	} else {
+		c.authenticationFailureCount = 0
+		go c.runHealthChecks(ctx, connection)
+		failed, err = c.receiveResponses(connection, unanswered)
+	}
 	cancel()
 	connection.Close()
 
 	isUsable = !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, errReleaseRefused) &&
-		!errors.Is(err, aptprotocol.ErrNotThePeer)
+		!errors.Is(err, aptprotocol.ErrNotThePeer) && c.authenticationFailureCount < maxConnectionFailureCount
 	for ; failed != nil; failed = <-unanswered {
 		failed.connectionFailureCount++
 		if isUsable && failed.connectionFailureCount < maxConnectionFailureCount {
@@ -111,13 +119,11 @@ func (c *gatewayClient) useConnection(ctx context.Context, first *download) (isU
 }
 
 // sendRequests requests next and the later downloads until ctx is canceled, and then closes unanswered.
-func (c *gatewayClient) sendRequests(
-	ctx context.Context, output io.Writer, challenge string, next *download, unanswered chan *download,
-) {
+func (c *gatewayClient) sendRequests(ctx context.Context, output io.Writer, next *download, unanswered chan *download) {
 	defer close(unanswered)
 	computeSpace := func() int64 { return c.installation.estimateSpace(c.settings.StateDirectory) }
 	packageCount, estimateSpace := 0, sync.OnceValue(computeSpace)
-	for extraHeader := aptprotocol.ChallengeHeader + ": " + challenge + "\r\n"; ; extraHeader = "" {
+	for {
 		if newCount := c.installation.waitForBatch(packageCount); newCount != packageCount {
 			packageCount, estimateSpace = newCount, sync.OnceValue(computeSpace)
 		}
@@ -137,7 +143,7 @@ func (c *gatewayClient) sendRequests(
 		next.Plain = request.Plain
 		unanswered <- next
 		// If the write fails, so does the read of the response.
-		fmt.Fprintf(output, "GET %s HTTP/1.1\r\nHost: %s\r\n%s\r\n", target, c.settings.GatewayAddress, extraHeader)
+		fmt.Fprintf(output, "GET %s HTTP/1.1\r\nHost: %s\r\n\r\n", target, c.settings.GatewayAddress)
 		select {
 		case <-ctx.Done():
 			return
@@ -147,19 +153,9 @@ func (c *gatewayClient) sendRequests(
 }
 
 // receiveResponses returns the first download whose response fails, or nil once unanswered is closed.
-func (c *gatewayClient) receiveResponses(
-	connection net.Conn, challenge string, unanswered chan *download,
-) (*download, error) {
-	reader := bufio.NewReader(connection)
-	// The state directory says nothing about the peer of another host.
-	needsSignature := connection.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()
+func (c *gatewayClient) receiveResponses(connection *gatewayConnection, unanswered chan *download) (*download, error) {
 	for d := range unanswered {
-		response, err := c.readFinalResponse(reader, d)
-		if err == nil && needsSignature {
-			needsSignature = false
-			signature := response.Header.Get(aptprotocol.SignatureHeader)
-			err = aptprotocol.VerifyChallenge(c.readOverrides().GatewayKey, challenge, signature)
-		}
+		response, err := c.readFinalResponse(connection, d)
 		var result event
 		if err == nil {
 			result, err = c.readResponse(d, response)
@@ -174,10 +170,10 @@ func (c *gatewayClient) receiveResponses(
 }
 
 // readFinalResponse returns the response to d, after it has shown the progress of the interim ones.
-func (c *gatewayClient) readFinalResponse(reader *bufio.Reader, d *download) (*http.Response, error) {
+func (c *gatewayClient) readFinalResponse(connection *gatewayConnection, d *download) (*http.Response, error) {
 	defer c.progress.remove()
 	for {
-		response, err := http.ReadResponse(reader, nil)
+		response, err := connection.readResponse()
 		if err != nil || response.StatusCode != http.StatusProcessing {
 			return response, err
 		}
@@ -188,30 +184,15 @@ func (c *gatewayClient) readFinalResponse(reader *bufio.Reader, d *download) (*h
 }
 
 // runHealthChecks extends the deadline of connection while the peer is healthy, until ctx is canceled.
-func (c *gatewayClient) runHealthChecks(ctx context.Context, connection idleTimeoutConn) {
+func (c *gatewayClient) runHealthChecks(ctx context.Context, connection *gatewayConnection) {
 	for ticks := time.Tick(c.timeout / healthChecksPerTimeout); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			if aptprotocol.CheckHealth(ctx, c.settings.GatewayAddress) == nil {
+			if c.endpoint.CheckHealth(ctx) == nil {
 				connection.extendDeadline()
 			}
 		}
 	}
-}
-
-// idleTimeoutConn fails a read that blocks for timeout, unless extendDeadline is called meanwhile.
-type idleTimeoutConn struct {
-	net.Conn
-	timeout time.Duration
-}
-
-func (c idleTimeoutConn) Read(buffer []byte) (int, error) {
-	c.extendDeadline()
-	return c.Conn.Read(buffer)
-}
-
-func (c idleTimeoutConn) extendDeadline() {
-	_ = c.SetReadDeadline(time.Now().Add(c.timeout)) // On a closed socket the read fails too.
 }

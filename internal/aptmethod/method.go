@@ -130,14 +130,14 @@ func newMethod(p *process, scheme string, firstMessage child.Message) *method {
 	m.outage.timeout = configuration.ReadTransferTimeout(scheme)
 	m.holdOwners = []*method{m}
 	m.gateway = &gatewayClient{
-		settings:      settings,
-		timeout:       configuration.PeerTimeout(),
-		downloads:     make(chan *download, aptconfig.MaxPipelineDepth),
-		readResponse:  m.readResponse,
-		handleResult:  m.handlePeerResult,
-		showProgress:  m.showProgress,
-		readOverrides: aptprotocol.NewOverridesReader(settings.StateDirectory),
-		installation:  p.installation,
+		settings:     settings,
+		timeout:      configuration.PeerTimeout(),
+		downloads:    make(chan *download, aptconfig.MaxPipelineDepth),
+		readResponse: m.readResponse,
+		handleResult: m.handlePeerResult,
+		showProgress: m.showProgress,
+		endpoint:     aptprotocol.NewGateway(configuration),
+		installation: p.installation,
 	}
 	return m
 }

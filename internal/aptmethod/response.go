@@ -13,9 +13,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/foreignfile"
 	"pkgswarm/internal/format/aptprotocol"
 )
 
@@ -108,7 +111,7 @@ func (m *method) saveFile(d *download, response *http.Response) (event, error) {
 		// apt checks an index twice: as downloaded, and after decompression against the signed hash of the
 		// uncompressed form. The message passes the first check, and apt applies the second to outputPath.
 		// Unless requestedPath exists, apt would link it to outputPath and try to decompress it.
-		if err := os.WriteFile(requestedPath, nil, 0o644); err != nil {
+		if err := foreignfile.WriteFile(requestedPath, nil, 0o644); err != nil {
 			return eventFailed, err
 		}
 		done = d.appendExpectedHashes(done)
@@ -127,11 +130,12 @@ func (d *download) appendExpectedHashes(done child.Message) child.Message {
 	return done
 }
 
-// isCompressedIndex reports whether apt will decompress the file and verify the result.
+// isCompressedIndex reports whether apt will decompress the file and verify the result. It does so only for
+// an index of a source. A redirect can change neither header.
 func (d *download) isCompressedIndex() bool {
 	switch filepath.Ext(d.acquire.LookupValue("Filename")) {
 	case ".xz", ".gz", ".bz2", ".lzma", ".lz4", ".zst":
-		return d.isIndex() && !strings.Contains(d.Path, ".diff/")
+		return d.isIndex() && d.repositoryURI() != "" && !strings.Contains(filepath.Base(d.outputPath()), ".diff_")
 	default:
 		return false
 	}
@@ -153,7 +157,7 @@ func saveBody(response *http.Response, outputPath string, hashes hashSet, expect
 	if response.ContentLength < 0 || response.ContentLength > maxSize {
 		return fmt.Errorf("size of %s: expected at most %d, actual %d", outputPath, maxSize, response.ContentLength)
 	}
-	file, err := os.OpenFile(outputPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|syscall.O_NOFOLLOW, 0o666)
+	file, err := foreignfile.OpenFile(outputPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o666)
 	if err != nil {
 		return err
 	}
@@ -167,10 +171,13 @@ func saveBody(response *http.Response, outputPath string, hashes hashSet, expect
 	return applyModTime(response, outputPath)
 }
 
-// applyModTime dates outputPath. apt sends that time to its mirror in If-Modified-Since or If-Range.
+// applyModTime dates outputPath. apt sends that time to its mirror in If-Modified-Since or If-Range, so a future one
+// would hide the mirror's later versions.
 func applyModTime(response *http.Response, outputPath string) error {
-	if modTime, err := http.ParseTime(response.Header.Get("Last-Modified")); err == nil {
-		return os.Chtimes(outputPath, modTime, modTime)
+	modTime, err := http.ParseTime(response.Header.Get("Last-Modified"))
+	if err != nil || modTime.After(time.Now()) {
+		return nil
 	}
-	return nil
+	timestamp := unix.NsecToTimespec(max(modTime.Unix(), 0) * int64(time.Second))
+	return unix.UtimesNanoAt(unix.AT_FDCWD, outputPath, []unix.Timespec{timestamp, timestamp}, unix.AT_SYMLINK_NOFOLLOW)
 }

@@ -144,8 +144,10 @@ func (o aptEnableOptions) planChange(
 	change := aptChange{
 		previous: state, previousOverrides: aptprotocol.ReadOverrides(system.LocateCopy()),
 		settings: settings, addedURLs: addedURLs, swarm: swarm, unverifiedURIs: unverifiedURIs,
-		overrides: aptprotocol.CopyOverrides(command.Context(), settings, aptconfig.Configuration{}.PeerTimeout()),
 	}
+	// The owner's command accepts a new gateway key, as that of a reset peer or of another host.
+	change.overrides, _ = aptprotocol.Gateway{Address: settings.GatewayAddress}.CopyOverrides(command.Context(),
+		settings.StateDirectory, aptconfig.Configuration{}.PeerTimeout())
 	if err := change.checkOtherArchives(system); err != nil {
 		return aptChange{}, err
 	}

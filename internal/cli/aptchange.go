@@ -80,9 +80,9 @@ func (c aptChange) checkSingleArchive(ctx context.Context) error {
 	}
 	if c.settings.GatewayAddress != c.previous.GatewayAddress {
 		// The state directory may still be that of the earlier gateway.
-		timeout, gateway := aptconfig.Configuration{}.PeerTimeout(), aptconfig.Settings{}
-		gateway.GatewayAddress = c.settings.GatewayAddress
-		identities = append(identities, aptprotocol.CopyOverrides(ctx, gateway, timeout))
+		gateway := aptprotocol.Gateway{Address: c.settings.GatewayAddress}
+		answer, _ := gateway.CopyOverrides(ctx, "", aptconfig.Configuration{}.PeerTimeout())
+		identities = append(identities, answer)
 		hasNewSource := len(c.previous.SelectSources(c.settings.ArchiveURLs)) >
 			len(c.previous.SelectSources(c.previous.ArchiveURLs))
 		if hasNewSource && !identities[len(identities)-1].IsSameSwarm(c.previousOverrides) {
@@ -121,6 +121,9 @@ func (c aptChange) selectCopy() aptprotocol.Overrides {
 		// Release 0.2.0 saved its hold and withdrawals without an identity.
 		identity.IsOnHold, identity.Withdrawals = c.overrides.IsOnHold, c.overrides.Withdrawals
 		return identity
+	case c.settings.GatewayAddress != c.previous.GatewayAddress:
+		c.previousOverrides.GatewayIdentity = aptprotocol.GatewayIdentity{} // The first answer supplies it.
+		return c.previousOverrides
 	default:
 		return c.previousOverrides
 	}

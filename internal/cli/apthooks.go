@@ -81,8 +81,7 @@ func checkLists(command *cobra.Command, firstMessage child.Message) error {
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), configuration.PeerTimeout())
 	defer cancel()
-	answer, _ := aptprotocol.FetchOverrides(ctx, configuration.Settings().GatewayAddress,
-		aptprotocol.LoadOverrides(configuration).GatewayKey, aptprotocol.NoConfirmation)
+	answer, _ := aptprotocol.NewGateway(configuration).FetchOverrides(ctx, aptprotocol.NoConfirmation)
 	// A peer of f16bded sends neither its hold nor its signed states.
 	if len(answer.SignedStates) > 0 && !answer.IsOnHold {
 		return nil
@@ -102,7 +101,7 @@ func removeLaterLists(command *cobra.Command, firstMessage child.Message) error 
 	return fmt.Errorf("%w; deleted the lists of %s", hold.ErrLaterLists, strings.Join(releaseNames, ", "))
 }
 
-// copyOverrides accepts no other swarm than the one that "apt enable" has recorded, because any local process can
+// copyOverrides accepts no other swarm and no other gateway key than the recorded ones, because any local process can
 // listen on the port of a stopped peer.
 func copyOverrides(command *cobra.Command, firstMessage child.Message) error {
 	const peerTimeoutDivisor = 4
@@ -112,10 +111,21 @@ func copyOverrides(command *cobra.Command, firstMessage child.Message) error {
 		return nil // apt reads the peer's own files.
 	}
 	previous := aptprotocol.ReadOverrides(configuration.LocateCopy())
-	overrides := aptprotocol.CopyOverrides(command.Context(), configuration.Settings(),
+	settings := configuration.Settings()
+	overrides, err := aptprotocol.NewGateway(configuration).CopyOverrides(command.Context(), settings.StateDirectory,
 		configuration.PeerTimeout()/peerTimeoutDivisor)
+	if errors.Is(err, aptprotocol.ErrNotThePeer) {
+		// The scripts discard standard error.
+		fmt.Fprintf(command.OutOrStdout(), "pkgswarm: ignoring the gateway at %s, which lacks the recorded key; "+
+			"if it is a new peer, run 'pkgswarm apt enable%s'\n",
+			settings.GatewayAddress, archiveName(settings.Name).formatFlag())
+		return err
+	}
 	if overrides.SwarmName == "" || previous.SwarmName != "" && !previous.IsSameSwarm(overrides) {
 		return errors.New("no peer of the recorded swarm has answered")
+	}
+	if len(overrides.GatewayKey) == 0 {
+		overrides.GatewayIdentity = previous.GatewayIdentity
 	}
 	return overrides.Save(configuration.LocateCopy())
 }

@@ -53,8 +53,10 @@ func (p *peer) buildOverrides() aptprotocol.Overrides {
 	overrides := aptprotocol.Overrides{
 		IsOnHold: p.isOnHold(), Withdrawals: aptprotocol.Withdrawals{}, OriginURL: roster.OriginURL,
 		ServerURLs: roster.ContentServerURLs(), MirrorURLs: roster.Mirrors,
-		GatewayKey: p.local.State().GatewayKey.Public().(ed25519.PublicKey),
-		SwarmName:  p.swarm.Name, RootKey: p.swarm.RootKey, ServedGeneration: p.local.State().ServedGeneration,
+		GatewayIdentity: aptprotocol.GatewayIdentity{
+			GatewayKey: p.local.State().GatewayKey.Public().(ed25519.PublicKey), SignsConnection: true,
+		},
+		SwarmName: p.swarm.Name, RootKey: p.swarm.RootKey, ServedGeneration: p.local.State().ServedGeneration,
 	}
 	for contentHash, reason := range p.listWithdrawals(roster) {
 		overrides.Withdrawals[contentHash.String()] = reason
@@ -83,7 +85,7 @@ func (p *peer) serveOverrides(writer http.ResponseWriter, request *http.Request)
 	writer.Header().Set("Content-Type", "application/json")
 	overrides := p.buildOverrides()
 	overrides.IsCurrent, overrides.SignedStates = isCurrent, aptprotocol.EncodeStates(p.states)
-	overrides.GatewayKey, overrides.ServedGeneration = nil, 0
+	overrides.GatewayIdentity, overrides.ServedGeneration = aptprotocol.GatewayIdentity{}, 0
 	_ = json.NewEncoder(writer).Encode(overrides)
 }
 

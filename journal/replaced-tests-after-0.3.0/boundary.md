@@ -4,3 +4,6 @@
 |---|---|---|
 | `apt/origin-url-cannot-write-file.py`, `apt/signing-key-cannot-install-unsigned-package.py` | New variant `--released-swarm` | The fixed origin refuses the URL, which ends the original cases early. In the variant, release 0.3.0 signs and saves it. |
 | `TestListGetsOneAlternateAfterItsEntries` | The request has a `Filename` | apt always sends one, and it now decides whether the file is a release file. The assertions are unchanged. |
+| `TestOnlyAPassedHealthCheckExtendsTheWaitForASlowPeer`, `TestOversizedOverridesAreRejected` | They call the renamed types | The assertions are unchanged. |
+| `apt/impostor-on-gateway-port-does-not-stall-apt.py` | The listener also stalls `/-/challenge`; no `# slow` | That is now the first request, so the original listener would have ended each case with its 404. |
+| `apt/impostor-cannot-install-unsigned-package.py`, `apt/source-file-is-hashed-after-redirect.py` | New variant `--unrecorded-key` | The recorded key rejects the impostor before the fix that each script tests applies. |

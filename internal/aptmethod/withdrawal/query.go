@@ -81,7 +81,7 @@ func (q *query) askPeer(
 ) (aptprotocol.Overrides, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return aptprotocol.FetchOverrides(ctx, q.configuration.Settings().GatewayAddress, q.saved.GatewayKey, confirmation)
+	return aptprotocol.NewGateway(q.configuration).FetchOverrides(ctx, confirmation)
 }
 
 // fetchWithdrawals returns the withdrawals of the peer if it is current, and otherwise those of the newest

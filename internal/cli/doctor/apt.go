@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -35,17 +36,22 @@ func checkApt(ctx context.Context, system aptconfig.System, stateDirectory strin
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if err := aptprotocol.CheckHealth(ctx, state.GatewayAddress); err != nil {
+	if err := (aptprotocol.Gateway{Address: state.GatewayAddress}).CheckHealth(ctx); err != nil {
 		return Finding{"apt", Failure, fmt.Sprintf("the gateway at %s does not answer: %v", state.GatewayAddress, err),
 			`start the peer, or run "pkgswarm apt enable --gateway HOST:PORT" with its address`}
 	}
-	if key := aptprotocol.ReadOverrides(state.StateDirectory).GatewayKey; len(key) > 0 &&
-		!key.Equal(aptprotocol.ReadOverrides(stateDirectory).GatewayKey) &&
-		isLocalGateway(ctx, state.GatewayAddress, status) {
-		return Finding{
-			"apt", Failure, "apt rejects the peer, because it expects the gateway key of " + state.StateDirectory,
-			fmt.Sprintf(`run "pkgswarm apt enable --state-directory %s"`, stateDirectory),
+	err = aptprotocol.NewSystemGateway(state.Settings, system.LocateCopy()).CheckHealth(ctx)
+	if errors.Is(err, aptprotocol.ErrNotThePeer) {
+		finding := Finding{
+			"apt", Failure, "apt rejects the gateway at " + state.GatewayAddress + ", which lacks the recorded key",
+			`stop the process on that port or, if it is a new peer, run "pkgswarm apt enable"`,
 		}
+		if hasSeparateOverrides(state.StateDirectory, stateDirectory) &&
+			isLocalGateway(ctx, state.GatewayAddress, status) {
+			finding.Message = "apt rejects the peer, because it expects the gateway key of " + state.StateDirectory
+			finding.Fix = fmt.Sprintf(`run "pkgswarm apt enable --state-directory %s"`, stateDirectory)
+		}
+		return finding
 	}
 	if hasSeparateOverrides(state.StateDirectory, stateDirectory) && isLocalGateway(ctx, state.GatewayAddress, status) {
 		return Finding{

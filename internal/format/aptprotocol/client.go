@@ -2,7 +2,6 @@ package aptprotocol
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -10,60 +9,98 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+
+	"pkgswarm/internal/aptconfig"
 )
 
 // MaxOverridesSize limits the encoded [Overrides], in bytes.
 const MaxOverridesSize = 16 << 20
 
-// CheckHealth returns an error unless the peer with gatewayAddress answers its health check. It uses no proxy.
-func CheckHealth(ctx context.Context, gatewayAddress string) error {
-	return readResource(ctx, "http://"+gatewayAddress+"/-/healthz", nil, func(io.Reader) error { return nil })
+// Gateway is apt's client of one peer. It uses no proxy, and is safe for concurrent use.
+type Gateway struct {
+	// Address is HOST:PORT. A Gateway that has only this field accepts any process there.
+	Address string
+	// readSaved and readCopy read the state directory and apt's copy. They are called after a response has arrived,
+	// because a socket-activated peer creates its key only then.
+	readSaved, readCopy func() Overrides
 }
 
-// FetchOverrides returns the overrides of the peer with gatewayAddress. Over loopback, the peer must have gatewayKey,
-// unless that is empty.
-func FetchOverrides(
-	ctx context.Context, gatewayAddress string, gatewayKey ed25519.PublicKey, confirmation Confirmation,
-) (Overrides, error) {
-	resourceURL := "http://" + gatewayAddress + OverridesPath
+// NewGateway returns the gateway of the archive that configuration selects.
+func NewGateway(configuration aptconfig.Configuration) Gateway {
+	return NewSystemGateway(configuration.Settings(), configuration.LocateCopy())
+}
+
+// NewSystemGateway is like [NewGateway], for an apt with settings whose copy of the overrides is in copyDirectory.
+func NewSystemGateway(settings aptconfig.Settings, copyDirectory string) Gateway {
+	return Gateway{
+		settings.GatewayAddress, NewOverridesReader(settings.StateDirectory), NewOverridesReader(copyDirectory),
+	}
+}
+
+// VerifyChallenge returns the identity that the header of a response from remoteAddress proves. It returns
+// [ErrNotThePeer] unless that is the one in the state directory, or else the one in apt's copy.
+func (g Gateway) VerifyChallenge(
+	header http.Header, challenge string, remoteAddress net.Addr,
+) (GatewayIdentity, error) {
+	var expected GatewayIdentity
+	// The state directory says nothing about the peer of another host.
+	if g.readSaved != nil && remoteAddress.(*net.TCPAddr).IP.IsLoopback() {
+		expected = g.readSaved().GatewayIdentity
+	}
+	if g.readCopy != nil && len(expected.GatewayKey) == 0 {
+		expected = g.readCopy().GatewayIdentity
+	}
+	return expected.verifyChallenge(header, challenge, remoteAddress)
+}
+
+// CheckHealth returns an error unless the peer answers its health check.
+func (g Gateway) CheckHealth(ctx context.Context) error {
+	_, err := g.readResource(ctx, "/-/healthz", func(io.Reader) error { return nil })
+	return err
+}
+
+// FetchOverrides returns the peer's overrides, with the identity that their response has proved.
+func (g Gateway) FetchOverrides(ctx context.Context, confirmation Confirmation) (Overrides, error) {
+	target := OverridesPath
 	if confirmation != NoConfirmation {
-		resourceURL += "?" + ConfirmParameter + "=" + string(confirmation)
+		target += "?" + ConfirmParameter + "=" + string(confirmation)
 	}
 	var overrides Overrides
-	err := readResource(ctx, resourceURL, gatewayKey, func(body io.Reader) error {
+	identity, err := g.readResource(ctx, target, func(body io.Reader) error {
 		return json.NewDecoder(io.LimitReader(body, MaxOverridesSize)).Decode(&overrides)
 	})
 	if err != nil {
 		return Overrides{}, err
 	}
+	overrides.GatewayIdentity = identity
 	return overrides, nil
 }
 
-func readResource(
-	ctx context.Context, resourceURL string, gatewayKey ed25519.PublicKey, readBody func(io.Reader) error,
-) error {
-	var isLoopback bool
+func (g Gateway) readResource(
+	ctx context.Context, target string, readBody func(io.Reader) error,
+) (GatewayIdentity, error) {
+	var remoteAddress net.Addr
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		isLoopback = info.Conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()
+		remoteAddress = info.Conn.RemoteAddr()
 	}})
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, resourceURL, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+g.Address+target, nil)
 	if err != nil {
-		return err
+		return GatewayIdentity{}, err
 	}
 	challenge := rand.Text()
 	request.Header.Set(ChallengeHeader, challenge)
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	transport := &http.Transport{DisableKeepAlives: true, MaxResponseHeaderBytes: MaxHeaderSize}
+	response, err := transport.RoundTrip(request)
 	if err != nil {
-		return err
+		return GatewayIdentity{}, err
 	}
 	defer response.Body.Close()
+	identity, err := g.VerifyChallenge(response.Header, challenge, remoteAddress)
+	if err != nil {
+		return GatewayIdentity{}, err
+	}
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("status %s", response.Status)
+		return GatewayIdentity{}, fmt.Errorf("status %d %s", response.StatusCode, http.StatusText(response.StatusCode))
 	}
-	if isLoopback { // The state directory says nothing about the peer of another host.
-		if err := VerifyChallenge(gatewayKey, challenge, response.Header.Get(SignatureHeader)); err != nil {
-			return err
-		}
-	}
-	return readBody(response.Body)
+	return identity, readBody(response.Body)
 }

@@ -16,6 +16,6 @@ func TestOversizedOverridesAreRejected(t *testing.T) {
 		fmt.Fprintf(writer, `{"swarm_name": "%s"}`, strings.Repeat("a", MaxOverridesSize))
 	}))
 	defer server.Close()
-	_, err := FetchOverrides(t.Context(), server.Listener.Addr().String(), nil, NoConfirmation)
+	_, err := Gateway{Address: server.Listener.Addr().String()}.FetchOverrides(t.Context(), NoConfirmation)
 	testcheck.RequireError(t, err, io.ErrUnexpectedEOF)
 }

@@ -2,28 +2,34 @@ package aptprotocol
 
 import (
 	"context"
+	"net"
 	"path/filepath"
 	"time"
 
-	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/format/index"
 )
 
-// CopyOverrides returns what apt keeps beside its scripts: the overrides of the peer's state directory, or else
-// those of its gateway. The result has no SwarmName if neither supplies one within timeout.
-func CopyOverrides(ctx context.Context, settings aptconfig.Settings, timeout time.Duration) Overrides {
-	saved := ReadOverrides(settings.StateDirectory)
-	if saved.SwarmName == "" {
+// CopyOverrides returns what apt keeps beside its scripts: the overrides in stateDirectory, or else those of g.
+// The result has no SwarmName if neither supplies one within timeout. The error is that of the request to g.
+func (g Gateway) CopyOverrides(ctx context.Context, stateDirectory string, timeout time.Duration) (Overrides, error) {
+	var err error
+	saved := ReadOverrides(stateDirectory)
+	if saved.SwarmName == "" || !g.hasLoopbackAddress() {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		if answer, _ := FetchOverrides(ctx, settings.GatewayAddress, nil, NoConfirmation); answer.SwarmName != "" {
-			return answer
+		var answer Overrides
+		if answer, err = g.FetchOverrides(ctx, NoConfirmation); saved.SwarmName == "" && answer.SwarmName != "" {
+			return answer, nil
 		}
+		saved.GatewayIdentity = answer.GatewayIdentity // The state directory may be that of another peer.
 	}
-	saved.SignedStates = ReadSignedStates(saved, settings.StateDirectory)
-	// The copy outlasts a reset of the peer's local state.
-	saved.GatewayKey, saved.ServedGeneration = nil, 0
-	return saved
+	saved.SignedStates, saved.ServedGeneration = ReadSignedStates(saved, stateDirectory), 0
+	return saved, err
+}
+
+func (g Gateway) hasLoopbackAddress() bool {
+	host, _, _ := net.SplitHostPort(g.Address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 // ReadSignedStates returns the encoded states in stateDirectory that are valid for the swarm of overrides.

@@ -2,7 +2,6 @@ package aptprotocol
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,8 +44,8 @@ type Overrides struct {
 	ServerURLs []string `json:"server_urls,omitempty"`
 	// MirrorURLs lists the roster's mirrors.
 	MirrorURLs []string `json:"mirror_urls,omitempty"`
-	// GatewayKey verifies [SignatureHeader]. Only the state directory has it.
-	GatewayKey ed25519.PublicKey `json:"gateway_key,omitempty"`
+	// GatewayIdentity is what the peer has saved, or what the gateway has proved. Its JSON answer lacks the key.
+	GatewayIdentity
 	// SwarmName and RootKey verify signed states.
 	SwarmName string          `json:"swarm_name,omitempty"`
 	RootKey   index.PublicKey `json:"root_key,omitzero"`

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -89,7 +90,7 @@ func (g *gateway) openFile(ctx context.Context, request *http.Request) (File, er
 func (g *gateway) resetHeader(header http.Header, request *http.Request) {
 	clear(header)
 	if challenge := request.Header.Get(aptprotocol.ChallengeHeader); challenge != "" && g.Key != nil {
-		header.Set(aptprotocol.SignatureHeader, aptprotocol.SignChallenge(g.Key, challenge))
+		aptprotocol.SignChallenge(header, g.Key, challenge, request.Context().Value(http.LocalAddrContextKey).(net.Addr))
 	}
 	if isFromAptMethod(request) && g.IsOnHold != nil && g.IsOnHold() {
 		header.Set(aptprotocol.HoldHeader, "true")
