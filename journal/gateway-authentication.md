@@ -1,0 +1,21 @@
+# Authenticating the gateway
+
+The gateway's answers end a hold and list the withdrawals, and any local user can listen on a free port. Release 0.3.0
+signed a random challenge. Four scripts showed what that left open: a relay of the challenge, a container without the key,
+and endless interim responses or headers before the signature.
+
+| Option | Result |
+|---|---|
+| Sign both addresses of the connection | Not built. Source NAT changes the client's address, so a container or a virtual machine that uses another host's peer would reject it. |
+| TLS with the gateway key | Not built or measured. It would also stop an attacker on the path, and work through a forwarder. But it encrypts every package on loopback, and the port must keep serving plain HTTP. A relay could still delay its bytes. |
+| **Sign the challenge and the address at which the peer accepted the connection** | Chosen. A local process cannot listen at that address while the peer does, and a relay from any other fails. |
+
+- The earlier signature stays for the method of release 0.3.0. It signs any text with the same key, so the new one uses Ed25519ctx; a prefix would not separate them.
+- The challenge has its own request, pipelined before the first file, whose response may take minutes. It has one deadline and 1 MiB. Release 0.3.0 signs that response too.
+- The record says which signature is required, so a response cannot downgrade it. The peer writes that into its state directory; the copy records the strongest that it has seen.
+- A container's copy records the key at `apt enable`, or else at the first update. Behind a port forwarder the addresses differ, so only the challenge's signature is required there.
+
+A container cannot tell a new peer from an impostor. Signing the gateway key with a swarm key would not help, because anybody can run a peer.
+So after a reset or a downgrade of the peer, or on another host, it uses its mirror and prints the command to run. In release 0.3.0 it followed any peer of the swarm.
+
+The authenticated peer can still delay apt with progress reports. It can equally refuse every package, so that gets no further limit.
