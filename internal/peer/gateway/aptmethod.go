@@ -1,11 +1,11 @@
 package gateway
 
 import (
-	"net"
 	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 
