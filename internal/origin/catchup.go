@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
-	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/transfer/mirror"
@@ -61,7 +60,7 @@ func (o *origin) runRemovalLoop(ctx context.Context) {
 // mergeMirrorStates ignores invalid states, because mirrors are untrusted. o.states records a conflict.
 // The replicas' states arrive with their heartbeats, so that a hung one delays no command.
 func (o *origin) mergeMirrorStates(ctx context.Context) {
-	ctx, cancel := progress.WithTimeout(ctx, stateExchangeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, stateExchangeTimeout)
 	defer cancel()
 	mirrors := mirror.NewPool(mirror.Options{Logger: o.Logger})
 	defer mirrors.Close()

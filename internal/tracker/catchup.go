@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
-	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/trackerwire"
 	"pkgswarm/internal/format/wire/trackerpb"
@@ -26,7 +25,7 @@ const (
 // restored.
 // With only one voter it also asks the origin, because no other tracker would report the voter's replacement.
 func (s *server) mergeMirrorStates(ctx context.Context, roster index.Roster) {
-	ctx, cancel := progress.WithTimeout(ctx, mirrorQueryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, mirrorQueryTimeout)
 	defer cancel()
 	mirrors := mirror.NewPool(mirror.Options{Logger: s.logger})
 	defer mirrors.Close()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path"
 	"sync"
 	"time"
 
@@ -122,8 +123,8 @@ func (a *Archive) Open(ctx context.Context, archivePath string) (gateway.File, e
 	a.AddClientLimit(ctx, 0)
 	if debian.IsSuiteReleasePath(archivePath) {
 		file, err := a.openRelease(ctx, aptprotocol.Request{Path: archivePath})
-		// A client that has disconnected gets no refusal.
-		if !errors.Is(context.Cause(ctx), context.Canceled) {
+		// A client that has disconnected gets no refusal. That of an unknown suite would cover the others below it.
+		if !errors.Is(context.Cause(ctx), context.Canceled) && (err == nil || a.mayHaveSuite(path.Dir(archivePath))) {
 			a.recordReleaseResult(archivePath, err)
 		}
 		return file, err

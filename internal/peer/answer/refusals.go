@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +21,14 @@ func (a *Archive) recordReleaseResult(releasePath string, err error) {
 	} else if !errors.Is(err, gateway.ErrNotFound) {
 		a.refusalTimes.Add(path.Dir(releasePath), time.Now())
 	}
+}
+
+// mayHaveSuite reports whether directory has a release file in the current generation, or there is no generation.
+func (a *Archive) mayHaveSuite(directory string) bool {
+	return slices.ContainsFunc([]string{"InRelease", "Release"}, func(name string) bool {
+		_, err := a.Resolver.LookupPath(path.Join(directory, name))
+		return !errors.Is(err, gateway.ErrNotFound)
+	})
 }
 
 // checkSuiteNotRefused returns an error for a mutable path of a suite whose Release

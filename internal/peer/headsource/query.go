@@ -38,6 +38,9 @@ const (
 	polledServerCount = 3
 	// reliableTrackerPollFactor lengthens the poll interval while a tracker pushes heads.
 	reliableTrackerPollFactor = 20
+	// One in contentServerPollFactor of those polls asks a content server, because a tracker that lies while the
+	// mirrors lag would otherwise freeze the peer.
+	contentServerPollFactor = 6
 	// Without a tracker, each smallSwarmSize peers add 1 to the factor of the poll interval, up to that value.
 	// In a larger swarm, a query asks every server only if the origin has not confirmed within sampleTimeout.
 	smallSwarmSize = 2000
@@ -277,8 +280,12 @@ func (s *Source) runPolls(ctx context.Context) {
 		if isTrackerUnreliable || len(serverURLs) < polledServerCount {
 			serverURLs = s.listServers()
 		}
+		serverURLs = SampleItems(serverURLs, polledServerCount)
+		if !isTrackerUnreliable && tickCount%(pollFactor*contentServerPollFactor) == 0 {
+			serverURLs = SampleItems(s.config.States.Roster().OmitReplica(s.config.ReplicaKey).ContentServerURLs(), 1)
+		}
 		pollContext, cancel := progress.WithTimeout(ctx, serverTimeout)
-		s.queryServers(pollContext, SampleItems(serverURLs, polledServerCount), func(bool) {})
+		s.queryServers(pollContext, serverURLs, func(bool) {})
 		cancel()
 	}
 }

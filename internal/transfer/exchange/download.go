@@ -14,6 +14,7 @@ import (
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/transfer/demand"
+	"pkgswarm/internal/transfer/mirror"
 	"pkgswarm/internal/transfer/scheduler"
 )
 
@@ -49,7 +50,8 @@ type download struct {
 	// isScheduled is set once the scheduler has the download. A relay stays scheduled while it waits for a slot.
 	isScheduled bool
 	// serverErr is the result of the last server request.
-	serverErr error
+	serverErr  error
+	lastResort mirror.LastResort
 	// loggedCause is the cause of the last stall that was logged.
 	loggedCause scheduler.StallCause
 }

@@ -27,6 +27,8 @@ func (e *Exchange) buildPoolRequest(d *download, request *scheduler.ServerReques
 	}
 	if request.FromOrigin {
 		poolRequest.Source = mirror.ContentServers
+	} else if request.IsLastResort() {
+		poolRequest.LastResort = &d.lastResort
 	}
 	return poolRequest
 }

@@ -186,8 +186,8 @@ func (c *client) fetchBody(ctx context.Context, request httpRequest, length int6
 
 // sendRequest returns a response with status 200 or 206, or else ErrNotFound, a
 // *statusError or a transport error.
-func (c *client) sendRequest(ctx context.Context, request httpRequest) (*response, error) {
-	ctx, cancel := c.newRequestContext(ctx)
+func (c *client) sendRequest(parentContext context.Context, request httpRequest) (*response, error) {
+	ctx, cancel := c.newRequestContext(parentContext)
 	r := c.newResponse(request.stallTimeout, cancel)
 	outgoing, err := http.NewRequestWithContext(ctx, request.method, request.url, nil)
 	if err == nil {
@@ -201,6 +201,12 @@ func (c *client) sendRequest(ctx context.Context, request httpRequest) (*respons
 	if err != nil {
 		r.release()
 		return nil, err
+	}
+	if refusesRange(request.header.Get("Range"), r.Response) {
+		r.Close()
+		request.header = request.header.Clone()
+		request.header.Del("Range")
+		return c.sendRequest(parentContext, request)
 	}
 	switch r.StatusCode {
 	case http.StatusOK, http.StatusPartialContent:
@@ -222,6 +228,24 @@ func (c *client) sendRequest(ctx context.Context, request httpRequest) (*respons
 	}
 	r.Close()
 	return nil, err
+}
+
+// refusesRange reports whether response may be that of a server which has the file, but mishandles requestedRange.
+// Such a server works for apt, which sends no Range for a new file.
+func refusesRange(requestedRange string, response *http.Response) bool {
+	if requestedRange == "" {
+		return false
+	}
+	offset, _, err := parseContentRange(response.Header.Get("Content-Range"))
+	switch response.StatusCode {
+	case http.StatusBadRequest, http.StatusRequestedRangeNotSatisfiable, http.StatusNotImplemented:
+		return true
+	case http.StatusOK:
+		return err == nil
+	case http.StatusPartialContent:
+		return err == nil && !strings.HasPrefix(requestedRange, fmt.Sprintf("bytes=%d-", offset))
+	}
+	return false
 }
 
 // newResponse returns a response whose stall timer is stopped.

@@ -101,6 +101,11 @@ type redirectChain struct {
 
 func (r *redirectChain) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := r.sendInScope(request)
+	if err == nil && response.StatusCode == http.StatusSwitchingProtocols {
+		// The body is the raw connection, whose reads no context cancels.
+		response.Body.Close()
+		response.Body = http.NoBody
+	}
 	if err == nil && strings.Contains(response.Header.Get("Location"), " ") {
 		// apt accepts a literal space, which net/http would copy into the next request line.
 		response.Header.Set("Location", strings.ReplaceAll(response.Header.Get("Location"), " ", "%20"))

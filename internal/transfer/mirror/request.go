@@ -50,6 +50,8 @@ type Request struct {
 	IgnoresMisses bool
 	// EndsAtFirstMiss omits the probes of the other servers if the best one lacks the content.
 	EndsAtFirstMiss bool
+	// LastResort, if not nil, includes the mirrors whose release files do not show that they have the content.
+	LastResort *LastResort
 }
 
 // FetchPieces stores the pieces of request. It first gets the piece hash list if the file lacks it,

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"pkgswarm/internal/format/debian"
@@ -93,6 +95,8 @@ func (f *fetch) checkSynchronized(ctx context.Context, target *server, stallTime
 		return nil
 	case p.options.ProbesLaggingMirrors:
 		return f.probeDistinctURL(ctx, target)
+	case f.LastResort != nil:
+		return f.LastResort.probeOnce(target, func() error { return f.probeDistinctURL(ctx, target) })
 	default:
 		return errNotSynchronized
 	}
@@ -165,10 +169,35 @@ func (f *fetch) fetchRelease(
 	return f.pool.client.fetchBody(ctx, request, length)
 }
 
+// LastResort remembers which lagging mirrors have the file of one download. Its zero value is ready for use.
+type LastResort struct {
+	// answers maps each *server that was asked to its *probeAnswer.
+	answers sync.Map
+}
+
+type probeAnswer struct {
+	mutex   sync.Mutex
+	isFinal bool
+	err     error
+}
+
+// probeOnce calls probe until target has said whether it has the file, and then repeats that answer.
+func (l *LastResort) probeOnce(target *server, probe func() error) error {
+	stored, _ := l.answers.LoadOrStore(target, new(probeAnswer))
+	answer := stored.(*probeAnswer)
+	answer.mutex.Lock()
+	defer answer.mutex.Unlock()
+	if !answer.isFinal {
+		answer.err = probe()
+		answer.isFinal = answer.err == nil || isAbsence(answer.err)
+	}
+	return answer.err
+}
+
 // probeDistinctURL proves nothing about other files, because target may be half-synchronized.
 func (f *fetch) probeDistinctURL(ctx context.Context, target *server) error {
 	return f.tryPaths(func(path string) error {
-		probeURL := formatDistinctURL(target.formatURL(path), f.Location.Generation)
+		probeURL := formatDistinctURL(target.formatURL(path), rand.Uint64())
 		return f.probeURL(ctx, probeURL, http.Header{"Cache-Control": {"no-cache, no-store"}})
 	})
 }

@@ -21,6 +21,13 @@ func (s *Scheduler) isLost(d *download) bool {
 	return f.isDenied && !f.isMirrorBusy && !f.isOriginBusy && d.lacksPeerSource() && !s.awaitsContentServer(d)
 }
 
+// IsLastResort reports whether a client waits for the blob, the content servers have failed, and no neighbor offers it.
+func (r *ServerRequest) IsLastResort() bool {
+	d := r.download
+	return d != nil && d.hasClient() && d.servers.hasOriginFailed &&
+		(!d.hasOfferedMissingPiece() || d.lastOfferer.removed)
+}
+
 // lacksPeerSource reports whether the tracker knows no holder of d, and no neighbor offers a missing piece.
 func (d *download) lacksPeerSource() bool {
 	return d.request.answered && d.request.holderCount == 0 &&
