@@ -51,6 +51,24 @@ func (c Configuration) IsDownloadCommand() bool {
 	return c.IsDownloadOnly() || slices.Contains(arguments, "download") || slices.Contains(arguments, "source")
 }
 
+// isAptCommand reports whether the configuration is that of apt or apt-get, and not of another program with libapt.
+func (c Configuration) isAptCommand() bool {
+	return c.Lookup("Binary") == "apt" || c.Lookup("Binary") == "apt-get"
+}
+
+// IsUpdateCommand reports whether apt downloads only indexes.
+func (c Configuration) IsUpdateCommand() bool {
+	isOption := func(argument string) bool { return argument[0] == '-' || strings.Contains(argument, "=") }
+	operands := slices.DeleteFunc(strings.Fields(c.Lookup("CommandLine::AsString")), isOption)
+	return c.isAptCommand() && len(operands) == 2 && operands[1] == "update"
+}
+
+// RunsInstallHook reports whether pkgswarm's hook is certain to follow a download into apt's cache.
+// A program with libapt need not install anything, and a chroot may hide the hook.
+func (c Configuration) RunsInstallHook() bool {
+	return c.isAptCommand() && !c.IsDownloadOnly() && c.Lookup("DPkg::Chroot-Directory") == ""
+}
+
 // lookupInteger returns the non-negative value of the setting name, or defaultValue.
 func (c Configuration) lookupInteger(name string, defaultValue int64) int64 {
 	number := integerPattern.FindString(strings.TrimLeft(c.Lookup(name), " \t+"))

@@ -25,6 +25,7 @@ const (
 	installHookName = "check-withdrawals"
 	updateHookName  = "enforce-hold"
 	cleanupHookName = "remove-plain-packages"
+	pinHookName     = "keep-versions"
 )
 
 // MethodCapabilities is the first message of the http and https methods to apt, without the final empty line.
@@ -58,6 +59,8 @@ var (
 	updateHookTemplate string
 	//go:embed scripts/remove-plain-packages.sh
 	cleanupHookTemplate string
+	//go:embed scripts/keep-versions.sh
+	pinHookTemplate string
 )
 
 // writeScripts writes the functions first, because the other scripts source them. No argument may have a quote.
@@ -80,6 +83,7 @@ func (s System) writeScripts(programPath string, archives []Settings) error {
 			"@PLAIN_SUFFIX@", plainSuffix, "@LEGACY_PLAIN_SUFFIX@", LegacyPlainSuffix,
 			"@LEGACY_RECORD_SUFFIX@", LegacyRecordSuffix, "@DPKG_DIRECTORY@", s.resolvePath(dpkgStatusPath, ".."),
 			"@LISTS_DIRECTORY@", s.resolvePath(listsDirectory), "@PLAIN_LIST@", PlainListName,
+			"@PINS@", s.resolvePath(pinsPath), "@ROOT@", s.Root,
 			"@SCHEME@", method.scheme, "@PRINT_CAPABILITIES@", printCapabilities,
 		).Replace(template)
 		return writePublicFile(s.resolvePath(launcherDirectory, name), script, 0o755)
@@ -89,6 +93,7 @@ func (s System) writeScripts(programPath string, archives []Settings) error {
 	}
 	err := cmp.Or(writeScript(installHookName, installHookTemplate, launchedMethod{}),
 		writeScript(updateHookName, updateHookTemplate, launchedMethod{}),
+		writeScript(pinHookName, pinHookTemplate, launchedMethod{}),
 		writeScript(cleanupHookName, cleanupHookTemplate, launchedMethod{}))
 	for _, method := range launchedMethods {
 		err = cmp.Or(err, writeScript(method.scheme, launcherTemplate, method))

@@ -175,6 +175,10 @@ func (s System) Disable(programPath string) (restoredPaths []string, err error) 
 	if err := s.writeScripts(programPath, archives); err != nil {
 		return nil, err
 	}
+	// The next update restores the pins of the other archives.
+	if err := removeInOrder(s.resolvePath(pinsPath)); err != nil {
+		return nil, err
+	}
 	if s.ArchiveName != "" {
 		return nil, removeInOrder(s.LocateCopy())
 	}
@@ -192,7 +196,8 @@ func (s System) DisableAll() (restoredPaths []string, err error) {
 
 func (s System) removeFiles() (restoredPaths []string, err error) {
 	s.removePlainPackages()
-	if err := removeInOrder(s.resolvePath(settingsPath), s.resolvePath(launcherDirectory)); err != nil {
+	if err := removeInOrder(s.resolvePath(settingsPath), s.resolvePath(pinsPath),
+		s.resolvePath(launcherDirectory)); err != nil {
 		return nil, err
 	}
 	return s.repairEarlierChanges()

@@ -142,6 +142,9 @@ func (m *method) forwardResult(d *download, result child.Message) {
 	if result.HasStatus(child.StatusDone) && (m.refuseWithdrawn(d, contentPath) || m.refuseHeld(d, contentPath)) {
 		return
 	}
+	if d.isDenied() && m.refuseWithdrawn(d, "") {
+		return
+	}
 	if d.position == positionBeforeAlternate && result.HasStatus(child.StatusFailure) {
 		m.mirrorFailures.Store(d.uri(), result)
 	}
@@ -157,11 +160,16 @@ func (m *method) failPermanently(d *download) {
 	m.forwardResult(d, newFailure(d.uri(), text))
 }
 
+// isDenied reports whether the origin or a replica lacks d, as it does after a withdrawal.
+func (d *download) isDenied() bool {
+	return d.isAtServer() && d.classifyResult(d.childResult) == eventMissing
+}
+
 // refuseWithdrawn fails d if it is withdrawn, and reports whether it did. contentPath is "" before the download.
 func (m *method) refuseWithdrawn(d *download, contentPath string) bool {
 	for archiveName, check := range m.withdrawals {
 		file := m.describeFile(d, archiveName)
-		file.ContentPath = contentPath
+		file.ContentPath, file.IsDenied = contentPath, d.isDenied()
 		if reason, isWithdrawn := check.FindWithdrawal(file); isWithdrawn {
 			m.reportWithdrawal(d, reason)
 			return true

@@ -79,7 +79,7 @@ func (p *peer) handleGet(
 	if err != nil {
 		return FileTotals{}, err
 	}
-	p.queryMissedWithdrawals()
+	p.heads.Confirmation().Confirm(ctx)
 	totals := FileTotals{FileCount: len(entries)}
 	for _, entry := range entries {
 		totals.TotalSize += entry.Size

@@ -132,5 +132,3 @@ func (p *peer) runOverrideExport(ctx context.Context) {
 		})
 	}
 }
-
-func (p *peer) queryMissedWithdrawals() { p.heads.Confirmation().Confirm(context.Background()) }

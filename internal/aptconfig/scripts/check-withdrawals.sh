@@ -100,9 +100,12 @@ if ! can_start_program || ! withdrawals=$(run_program print-withdrawals 2>/dev/n
 	}
 fi
 [ -n "$withdrawals" ] || exit 0
+# apt removes this prefix from the paths that have it.
+chroot_directory=$(printf '%s\n' "$input" | LC_ALL=C sed -n '/^$/q; s/%20/ /g; s/^DPkg::Chroot-Directory=//Ip') || exit
 printf '%s\n' "$paths" | {
 	exit_code=0
 	while IFS= read -r path; do
+		[ ! -e "$chroot_directory$path" ] || path=$chroot_directory$path
 		[ -e "$path" ] || continue # apt's methods check a file that nala has not downloaded.
 		hash=$(sha256sum <"$path") || exit
 		published_hash='' # The name of a plain package has the hash of its published file.

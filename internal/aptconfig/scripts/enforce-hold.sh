@@ -6,13 +6,7 @@
 # shellcheck source-path=SCRIPTDIR source=functions.sh
 . '@SCRIPT_DIRECTORY@/functions'
 
-run_program() {
-	{
-		echo 'VERSION 2'
-		apt-config dump --no-empty --format='%F=%V%n'
-		echo
-	} | '@PROGRAM@' apt "$1"
-}
+run_program() { print_configuration | '@PROGRAM@' apt "$1"; }
 
 # The method replaces a list of plain packages that it cannot download with an empty one, which apt would keep.
 for path in '@LISTS_DIRECTORY@'/*_'@PLAIN_LIST@'; do

@@ -21,8 +21,12 @@ for_each_archive() {
 has_hold_marker() { [ -e "$record_directory/@HOLD_MARKER@" ]; }
 is_record_a_copy() { [ "$record_directory" != "$state_directory" ]; }
 
+# is_regular_file PATH rejects what another user could place there to block root, or to make it read a secret.
+is_regular_file() { [ -f "$1" ] && [ ! -L "$1" ]; }
+
 # print_withdrawn_list starts no process, because a failed fork would look like an empty list.
 print_withdrawn_list() {
+	is_regular_file "$record_directory/@WITHDRAWN_LIST@" || return
 	while IFS= read -r entry || [ -n "$entry" ]; do
 		printf '%s\n' "$entry"
 	done <"$record_directory/@WITHDRAWN_LIST@"
@@ -49,6 +53,13 @@ can_start_program() { check_limit -v 2097152 && check_limit -d 262144 && check_p
 fork_error="pkgswarm: too few free processes to check for withdrawals; raise 'ulimit -u'"
 
 print_limit_error() { printf '%s\n' "$limit_error" >&2; }
+
+# print_configuration prints apt's settings as version 2 of its hook protocol does.
+print_configuration() {
+	echo 'VERSION 2'
+	apt-config dump --no-empty --format='%F=%V%n'
+	echo
+}
 
 # renew_copies updates the record of each archive whose state directory is not visible. The caller defines run_program.
 renew_copies() {
@@ -124,7 +135,7 @@ fetch_withdrawals() {
 		for_each_archive for_each_missing_list
 	fi
 	for path in "$output_directory"/*; do
-		head -c 1000000 "$path" | grep -xE '[0-9a-f]{64}'
+		! is_regular_file "$path" || head -c 1000000 "$path" | grep -xE '[0-9a-f]{64}'
 	done
 	! has_fork_error
 	exit

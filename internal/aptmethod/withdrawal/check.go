@@ -25,6 +25,8 @@ type File struct {
 	SHA256 string
 	// ContentPath is the location of the downloaded file, or "" before the download.
 	ContentPath string
+	// IsDenied is set if the origin or a replica has answered 404, as it does for a withdrawn file.
+	IsDenied bool
 }
 
 func (f File) isIndex() bool { return f.Acquire.IsIndexRequest() }
@@ -57,7 +59,7 @@ func NewCheck(firstMessage child.Message) *Check {
 		configuration: configuration, query: newQuery(firstMessage),
 		readSaved: aptprotocol.NewOverridesReader(configuration.Settings().StateDirectory),
 	}
-	if configuration.IsDownloadCommand() {
+	if !configuration.IsUpdateCommand() {
 		check.query.loadCredentials(context.Background())
 	}
 	return check
@@ -68,7 +70,7 @@ func (c *Check) Close() { c.query.interruptMethods() }
 
 // Start begins the query that [Check.FindWithdrawal] would wait for, so that it overlaps the download.
 func (c *Check) Start(file File) {
-	if c.bypassesHook(file) {
+	if c.needsQuery(file) {
 		go c.waitForQuery(file)
 	}
 }
@@ -81,7 +83,7 @@ func (c *Check) FindWithdrawal(file File) (reason string, isWithdrawn bool) {
 		return reason, isWithdrawn
 	}
 	var newest aptprotocol.Withdrawals
-	if c.bypassesHook(file) {
+	if c.needsQuery(file) {
 		newest = c.waitForQuery(file)
 	}
 	contentHash := file.SHA256
@@ -102,12 +104,12 @@ func (c *Check) waitForQuery(file File) aptprotocol.Withdrawals {
 	return c.newest
 }
 
-// bypassesHook reports whether file needs the query here. Otherwise the hook makes the one query of this run of apt.
-// The hook sees no file outside apt's cache, and does not run after --download-only.
-func (c *Check) bypassesHook(file File) bool {
+// needsQuery is false only for an index, and if the hook is certain to make the one query of this run of apt.
+// Two queries would double the delay of an isolated machine.
+func (c *Check) needsQuery(file File) bool {
 	isInCache := filepath.Dir(file.Acquire.LookupValue("Filename")) ==
 		filepath.Join(c.configuration.ArchivesDirectory(), "partial")
-	return !file.isIndex() && (!isInCache || c.configuration.IsDownloadOnly())
+	return !file.isIndex() && (file.IsDenied || !isInCache || !c.configuration.RunsInstallHook())
 }
 
 // hashFile returns the hexadecimal SHA-256 hash of the file at path, or "" if it is unreadable.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/aptconfig"
@@ -100,15 +99,12 @@ func (q *query) fetchWithdrawals(ctx context.Context, fileMirrorURL string) aptp
 	known, isPeerOffline := q.saved, err == nil
 	if isPeerOffline && (known.SwarmName == "" || known.IsSameSwarm(answer)) {
 		known = answer
-		known.IsOnHold = answer.IsOnHold || q.saved.IsOnHold // A peer of f16bded does not report its hold.
 	}
 	states := openKnownStates(known, q.configuration.Settings().StateDirectory)
 	before := aptprotocol.ListWithdrawals(states.Roster())
 	servers := q.listServers(ctx, known, fileMirrorURL)
-	unsigned := q.askServers(ctx, states, servers, isPeerOffline)
-	withdrawals := combineWithdrawals(known, before, aptprotocol.ListWithdrawals(states.Roster()))
-	maps.Copy(withdrawals, unsigned)
-	return withdrawals
+	q.askServers(ctx, states, servers, isPeerOffline)
+	return combineWithdrawals(known, before, aptprotocol.ListWithdrawals(states.Roster()))
 }
 
 // combineWithdrawals returns newest, and each withdrawal of known that it has not ended. before belongs to the signed
@@ -141,28 +137,22 @@ func receiveStates(states *index.StateHolder, encodedStates ...[]byte) {
 }
 
 // askServers merges the states of servers and of the trackers into states, with concurrent requests. An offline peer
-// repeats its own query meanwhile, because it may have other routes. A peer of f16bded sends no signed state,
-// so askServers returns its withdrawals.
+// repeats its own query meanwhile, because it may have other routes.
 //
 // It waits until all have answered, for at most the peer timeout. The source timeout applies instead if the peer is
 // offline, a mirror's request has ended or a server has answered. The origin's answer leaves the others a grace time.
-func (q *query) askServers(
-	ctx context.Context, states *index.StateHolder, servers []*httpServer, isPeerOffline bool,
-) (unsigned aptprotocol.Withdrawals) {
+func (q *query) askServers(ctx context.Context, states *index.StateHolder, servers []*httpServer, isPeerOffline bool) {
 	timeout := q.configuration.PeerTimeout()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	sourceDeadline := time.Now().Add(timeout / aptprotocol.SourceTimeoutDivisor)
 	applySourceTimeout := func() { time.AfterFunc(max(time.Until(sourceDeadline), timeout/graceTimeDivisor), cancel) }
 	var requests sync.WaitGroup
-	var peerWithdrawals atomic.Value
 	if isPeerOffline {
 		applySourceTimeout()
 		requests.Go(func() {
 			answer, _ := q.askPeer(ctx, timeout, aptprotocol.ConfirmAfterQuery)
-			if receiveStates(states, answer.SignedStates...); len(answer.SignedStates) == 0 {
-				peerWithdrawals.Store(answer.Withdrawals)
-			}
+			receiveStates(states, answer.SignedStates...)
 		})
 	}
 	for _, server := range servers {
@@ -190,6 +180,4 @@ func (q *query) askServers(
 		cancel()
 	}()
 	<-ctx.Done()
-	unsigned, _ = peerWithdrawals.Load().(aptprotocol.Withdrawals)
-	return unsigned
 }

@@ -2,7 +2,6 @@ package withdrawal
 
 import (
 	"context"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +11,7 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/foreignfile"
 	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/index"
 )
@@ -82,6 +82,8 @@ func createOutputDirectory(configuration aptconfig.Configuration) (outputDirecto
 		}
 		probePath := filepath.Join(outputDirectory, "probe")
 		if err = os.WriteFile(probePath, make([]byte, index.MaxStateSize), 0o600); err == nil {
+			// apt runs the method of a private file: source as root. fakeroot needs no change of the owner.
+			defer child.GrantDirectory(outputDirectory, configuration.Lookup("APT::Sandbox::User"))
 			return outputDirectory, os.Remove(probePath)
 		}
 		os.RemoveAll(outputDirectory)
@@ -90,12 +92,7 @@ func createOutputDirectory(configuration aptconfig.Configuration) (outputDirecto
 }
 
 func receiveStateFile(states *index.StateHolder, statePath string) error {
-	file, err := os.Open(statePath)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	encodedState, err := io.ReadAll(io.LimitReader(file, index.MaxStateSize))
+	encodedState, err := foreignfile.ReadFile(statePath, index.MaxStateSize)
 	if err != nil {
 		return err
 	}
