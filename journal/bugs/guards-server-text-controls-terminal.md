@@ -6,3 +6,4 @@
 - **Fix:** Each line of `doctor` and each value of `status` is escaped. The URL is quoted for the shell. The control socket is opened with `O_NOFOLLOW`.
 - **Cost:** None.
 - **Tests:** `e2e/scenarios/serve/doctor-escapes-text-of-upstream.py`; `TestQuotedWordIsLiteralInShell`, `TestCallFollowsNoSymbolicLink`.
+- **Also:** under a low `ulimit`, the scripts printed a reason from the peer's `apt-withdrawn` as it was. They omit one with a control character (`e2e/scenarios/withdrawal/saved-reason-cannot-control-terminal.py`).

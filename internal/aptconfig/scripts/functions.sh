@@ -111,7 +111,7 @@ has_fork_error() {
 # format_settings converts the lines NAME=VALUE that affect a download to apt.conf. They are percent-encoded, except for
 # the characters of that syntax. apt decodes a word without quotes.
 format_settings() {
-	LC_ALL=C sed -nE '/=$/d; /^(Acquire::|APT::Sandbox::|Dir=|Dir::Etc)/!d
+	LC_ALL=C sed -nE '/=$/d; /^(Acquire::|APT::Sandbox::|Dir=|Dir::Etc|Dir::Bin::[Mm]ethods::)/!d
 		s/"/%22/g; s/#/%23/g; s,/,%2f,g; s/;/%3b/g; s/\[/%5b/g; s/[{]/%7b/g; s/[}]/%7d/g; s/=/ /; s/$/;/p'
 }
 
@@ -156,6 +156,7 @@ find_withdrawal() {
 	set +f
 	IFS=$saved_separators
 	reason=${entry#"$1"}
-	[ "$reason" != ' ""' ] || reason=''
+	# The peer quotes a reason, but its user can write anything to the list.
+	case $reason in ' ""' | *[[:cntrl:]]*) reason='' ;; esac
 	refusal="the publisher has withdrawn this file${reason:+:}$reason"
 }
