@@ -35,7 +35,8 @@ func TestEnableAndDisableKeepTheOtherArchives(t *testing.T) {
 	selectArchive := func(name string) System { return System{Root: root, ArchiveName: name} }
 	var expected []Settings
 	for _, name := range []string{"", "a", "b-2"} {
-		settings := Settings{name, "127.0.0.1:1", []string{"http://x/" + name, "http://y/" + name}, nil, "/state " + name}
+		urls := []string{"http://x/" + name, "http://y/" + name}
+		settings := Settings{name, "127.0.0.1:1", urls, urls[:1], "/state " + name}
 		_, err := selectArchive(name).Enable("/usr/bin/pkgswarm", settings)
 		testcheck.RequireNoError(t, err)
 		expected = append(expected, settings)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +17,11 @@ const querySettings = `Dir::Cache::pkgcache ""; Dir::Cache::srcpkgcache ""; Dir:
 Debug::NoLocking "true";
 #clear AptCli::Hooks;
 `
+
+// upgradeArguments makes apt-get print what "apt full-upgrade" would download.
+var upgradeArguments = []string{
+	"dist-upgrade", "--print-uris", "-qq", "--allow-downgrades", "--allow-remove-essential", "--allow-unauthenticated",
+}
 
 // chrootDetectionFailed is an exit code of ischroot(1).
 const chrootDetectionFailed = 2
@@ -54,11 +60,8 @@ func (s System) ListIndexTargets(ctx context.Context) ([]IndexTarget, error) {
 // ListUpgradeURIs returns what "apt full-upgrade" would download if its package lists were those in listsPath,
 // and its cache were archivesPath. apt deletes each package in archivesPath whose size is not the listed one.
 func (s System) ListUpgradeURIs(ctx context.Context, listsPath, archivesPath string) ([]string, error) {
-	arguments := []string{
-		"dist-upgrade", "--print-uris", "-qq", "--allow-downgrades", "--allow-remove-essential",
-		"--allow-unauthenticated", "--option=Dir::State::lists=" + listsPath,
-		"--option=Dir::Cache::archives=" + archivesPath,
-	}
+	arguments := slices.Concat(upgradeArguments,
+		[]string{"--option=Dir::State::lists=" + listsPath, "--option=Dir::Cache::archives=" + archivesPath})
 	// apt includes every phased update if "ischroot -t" succeeds. It also does if it may not inspect process 1,
 	// which root's apt may.
 	if detection := exec.CommandContext(ctx, "ischroot"); detection.Run() != nil &&
@@ -68,12 +71,18 @@ func (s System) ListUpgradeURIs(ctx context.Context, listsPath, archivesPath str
 	lines, err := s.runQuery(ctx, "apt-get", arguments...)
 	var uris []string
 	for _, line := range lines {
-		if quoted, isURI := strings.CutPrefix(line, "'"); isURI {
-			uri, _, _ := strings.Cut(quoted, "' ")
+		if uri, isFile := parsePrintedURI(line); isFile {
 			uris = append(uris, uri)
 		}
 	}
 	return uris, err
+}
+
+// parsePrintedURI returns the URI in a line of "apt-get --print-uris".
+func parsePrintedURI(line string) (uri string, isFile bool) {
+	quoted, isFile := strings.CutPrefix(line, "'")
+	uri, _, _ = strings.Cut(quoted, "' ")
+	return uri, isFile
 }
 
 // runQuery runs one of apt's programs on the system, and returns the lines of its output.

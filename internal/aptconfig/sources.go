@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"time"
 )
 
 // querySources returns a line in format for each index of the sources in the files that c names, without duplicates.
@@ -34,7 +35,7 @@ func (c Configuration) ListSourceURIs(ctx context.Context) ([]string, error) {
 func (c Configuration) ListSelectedLists(ctx context.Context) (names []string, err error) {
 	paths, err := c.querySources(ctx, os.DevNull, "$(FILENAME)", "--no-release-info")
 	for _, path := range paths {
-		names = append(names, path[strings.LastIndexByte(path, '/')+1:])
+		names = append(names, strings.TrimPrefix(path, os.DevNull)) // apt appends no slash to that directory.
 	}
 	return names, err
 }
@@ -65,4 +66,21 @@ func (s System) ListUnverifiedSources(ctx context.Context) (uris []string, err e
 	}
 	slices.Sort(uris)
 	return slices.Compact(uris), err
+}
+
+// ReadValidityEnd returns the time after which apt rejects a release file with these fields, or zero for never.
+// It applies apt's settings, but not the options of a source.
+func (c Configuration) ReadValidityEnd(date, validUntil time.Time) time.Time {
+	if c.isFalse("Acquire::Check-Date") || c.isFalse("Acquire::Check-Valid-Until") {
+		return time.Time{}
+	}
+	addSetting := func(name string) time.Time { return date.Add(time.Duration(c.lookupInteger(name, 0)) * time.Second) }
+	if earliest := addSetting("Acquire::Min-ValidTime"); !validUntil.IsZero() && validUntil.Before(earliest) {
+		validUntil = earliest
+	}
+	latest := addSetting("Acquire::Max-ValidTime")
+	if !date.IsZero() && latest.After(date) && (validUntil.IsZero() || validUntil.After(latest)) {
+		return latest
+	}
+	return validUntil
 }

@@ -148,7 +148,7 @@ func (m *method) forwardResult(d *download, result child.Message) {
 	if d.position == positionBeforeAlternate && result.HasStatus(child.StatusFailure) {
 		m.mirrorFailures.Store(d.uri(), result)
 	}
-	m.sendToApt(d, result)
+	m.sendToApt(d, m.explainAheadFailure(d, result))
 }
 
 func (m *method) failPermanently(d *download) {
@@ -201,6 +201,7 @@ func (m *method) refuseHeld(d *download, contentPath string) bool {
 
 // sendToApt sends message, which is about d, under the URI that apt knows.
 func (m *method) sendToApt(d *download, message child.Message) {
+	message = m.skipAbsentIndex(d, message)
 	if d.isPlainList() {
 		message = m.maskListFailure(d, message)
 	}

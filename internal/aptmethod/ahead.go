@@ -1,6 +1,7 @@
 package aptmethod
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"os"
@@ -12,7 +13,10 @@ import (
 	"time"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod/ahead"
 	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/foreignfile"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 )
@@ -23,27 +27,77 @@ var methodPrograms = []string{"apt", "apt-get"}
 // directDownloaders lists programs that use apt's lists, and request packages from the mirror themselves.
 var directDownloaders = []string{"usr/bin/nala", "usr/bin/apt-fast", "usr/sbin/apt-fast"}
 
-// mayBeAhead reports whether apt may get the peer's release file d although its mirror has an earlier one.
-// That requires that apt can download the files that the mirror lacks, even after the peer has stopped.
-func (m *method) mayBeAhead(d *download) bool {
+// describeUpdate returns the facts about d, whose release file the peer has delivered, except for the mirror's.
+func (m *method) describeUpdate(d *download) ahead.Update {
+	content, _ := foreignfile.ReadFile(d.outputPath()+peerSuffix, debian.MaxReleaseSize)
+	release, err := debian.ReadRelease(bytes.NewReader(content))
+	if err != nil {
+		release = &debian.Release{}
+	}
+	d.release.queryIndexes = sync.OnceValue(func() map[string]aptprotocol.Availability {
+		return m.queryIndexes(d, release)
+	})
+	now, endTime := time.Now(), m.configuration.ReadValidityEnd(release.Date, release.ValidUntil)
+	return ahead.Update{
+		Peer:        ahead.ReadRelease(d.outputPath() + peerSuffix),
+		Present:     ahead.ReadRelease(m.lists.LocateList(d.outputPath())),
+		IsValidNow:  err == nil && !release.Date.After(now) && (endTime.IsZero() || endTime.After(now)),
+		IsAuthentic: func() bool { return m.isAuthentic(d) },
+		HasSelectedIndexes: func() bool {
+			for _, availability := range d.release.queryIndexes() {
+				if availability != aptprotocol.AvailabilityListed && availability != aptprotocol.AvailabilityStored {
+					return false
+				}
+			}
+			return true
+		},
+		CanDownloadPackages: func() bool { return m.canDownloadPackages(d) },
+	}
+}
+
+// recordAhead precedes the delivery of the peer's release file d. mirrorDate is zero without the mirror's file.
+func (m *method) recordAhead(d *download, mirrorDate time.Time) {
+	for name, availability := range d.release.queryIndexes() {
+		if availability == aptprotocol.AvailabilityAbsent {
+			m.absentIndexes.Store(name, nil)
+		}
+	}
+	// The update must not fail for the record, which serves only later commands.
+	_ = m.aheadRecords.Save(ahead.Record{
+		ListPath: d.outputPath(), ArchivePath: d.Path, SourceURI: aptconfig.RemoveCredentials(d.repositoryURI()),
+		ServerURLs: m.listServerURLs(d), RequiresTLS: !d.allowsClearText(), MirrorDate: mirrorDate,
+	}, d.outputPath()+peerSuffix)
+}
+
+// canDownloadPackages implements [ahead.Update.CanDownloadPackages] for the release file d.
+func (m *method) canDownloadPackages(d *download) bool {
 	isInstalled := func(program string) bool {
 		_, err := os.Stat(filepath.Join(m.configuration.Lookup("Dir"), program))
 		return err == nil
 	}
 	// apt keeps its lists until it has the new ones, and copies each uncompressed index.
 	requiredSpace := 2*m.lists.SumSuiteSizes(d.outputPath()) + indexSpaceMargin
-	// apt rejects a Date after the machine's clock, but may accept the mirror's earlier one.
-	isValidYet := !readRelease(d.outputPath() + peerSuffix).Date.After(time.Now())
-	return isValidYet && slices.Contains(methodPrograms, m.configuration.Lookup("Binary")) &&
+	return slices.Contains(methodPrograms, m.configuration.Lookup("Binary")) &&
 		!slices.ContainsFunc(directDownloaders, isInstalled) &&
-		hasFreeSpace(filepath.Dir(d.outputPath()), requiredSpace) && m.canReachServer(d)
+		hasFreeSpace(filepath.Dir(d.outputPath()), requiredSpace) &&
+		m.canReachServer(d, m.requestTemplate.SourceTimeout)
+}
+
+// explainAheadFailure returns message, which is about d, with the remedy if a package fails while lists are ahead.
+func (m *method) explainAheadFailure(d *download, message child.Message) child.Message {
+	const remedy = "; pkgswarm put apt's lists ahead of its mirror, so run 'apt update' and try again"
+	if !message.HasStatus(child.StatusFailure) || d.isIndex() || d.Path == "" && !d.isAtServer() ||
+		m.hold.IsActive() || len(m.listAheadRecords()) == 0 {
+		return message
+	}
+	return message.ReplaceHeader("Message", strings.TrimSuffix(message.LookupValue("Message"), remedy)+remedy)
 }
 
 // canReachServer reports whether apt's own method, with apt's proxy and credentials, reaches the origin or a replica.
 // It requests an absent index of the suite of d, which package proxies pass on. A busy server refuses that request as
 // a proxy does for an unreachable one, but still sends its signed state.
-func (m *method) canReachServer(d *download) bool {
-	serverURL, _ := m.probeServers(m.listServerURLs(d), func(serverURL string, pool *child.Pool) bool {
+func (m *method) canReachServer(d *download, timeout time.Duration) bool {
+	serverURL, _ := m.probeServers(m.listServerURLs(d), timeout, func(serverURL string, pool *child.Pool) bool {
 		if m.configuration.HasCredentialFiles() {
 			pool = m.credentialChildren
 		}
@@ -65,7 +119,7 @@ func (m *method) canReachServer(d *download) bool {
 // requestFromMirror passes d to apt's own method. While the mirror is behind apt's lists, apt requests a package from
 // a server that answers first, because a cache before the mirror would keep the 404 for machines without pkgswarm.
 func (m *method) requestFromMirror(d *download) {
-	if d.isIndex() || d.Path == "" || d.marker != "" || len(m.listAheadReleases()) == 0 {
+	if d.isIndex() || d.Path == "" || d.marker != "" || len(m.listAheadRecords()) == 0 {
 		m.requestFromChild(d)
 		return
 	}
@@ -89,13 +143,13 @@ func (m *method) isMirrorLagging(d *download) bool {
 	segments := strings.Split(d.uri(), "/")
 	mirrorURL := strings.Join(segments[:max(0, len(segments)-1-strings.Count(d.Path, "/"))], "/")
 	isLagging, _ := m.lagChecks.LoadOrStore(mirrorURL, sync.OnceValue(func() bool {
-		return slices.ContainsFunc(m.listAheadReleases(), func(release aptconfig.AheadRelease) bool {
+		return slices.ContainsFunc(m.listAheadRecords(), func(release ahead.Record) bool {
 			uri, outputPath := joinURI(mirrorURL, release.ArchivePath), d.outputPath()+mirrorSuffix
 			defer os.Remove(outputPath)
 			acquire := m.ReplaceURI(child.NewMessage(child.StatusAcquire, uri), uri).WithHeader("Filename", outputPath).
 				WithHeader("Index-File", "true").WithHeader("Maximum-Size", strconv.Itoa(debian.MaxReleaseSize))
 			return m.FetchWithRedirects(acquire, m.selectChild).HasStatus(child.StatusDone) &&
-				isLaterVersion(readRelease(release.ListPath), readRelease(outputPath))
+				ahead.ReadRelease(release.ListPath).IsLaterVersionOf(ahead.ReadRelease(outputPath))
 		})
 	}))
 	return isLagging.(func() bool)()

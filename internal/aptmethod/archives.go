@@ -19,6 +19,7 @@ type process struct {
 	credentialChildren *child.Pool
 	installation       *installation
 	transfers          transferScheduler
+	childSilence       silenceMeter
 	// uncompressedSize is the total size of the uncompressed indexes that apt has received from this process.
 	uncompressedSize atomic.Int64
 
@@ -72,6 +73,7 @@ func (p *process) dispatchAptMessage(received child.Message) {
 }
 
 func (p *process) handleChildMessage(received child.Message) {
+	p.childSilence.observeMessage(received)
 	if !received.HasStatus(child.StatusCapabilities) && !p.child.DispatchMessage(escapeMarkers(received)) {
 		p.toApt.WriteMessage(received)
 	}

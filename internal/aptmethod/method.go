@@ -16,6 +16,7 @@ import (
 	"sync"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod/ahead"
 	"pkgswarm/internal/aptmethod/child"
 	"pkgswarm/internal/aptmethod/hold"
 	"pkgswarm/internal/aptmethod/plain"
@@ -45,8 +46,12 @@ type method struct {
 	outage      outageTimer
 	// transientFailureCounts maps the URI of a release file to an *atomic.Int64.
 	transientFailureCounts sync.Map
-	// listAheadReleases reads the records at its first call.
-	listAheadReleases func() []aptconfig.AheadRelease
+	aheadRecords           ahead.Records
+	// listAheadRecords and listSelectedLists compute their results at the first call.
+	listAheadRecords  func() []ahead.Record
+	listSelectedLists func() []string
+	// absentIndexes has a key for the name of each selected list that the generation of apt's release file lacks.
+	absentIndexes sync.Map
 	// lagChecks maps the base URL of a mirror to a function that returns the result of isMirrorLagging.
 	lagChecks sync.Map
 	// mirrorFailures maps a URI with positionBeforeAlternate to its last failure.
@@ -126,7 +131,12 @@ func newMethod(p *process, scheme string, firstMessage child.Message) *method {
 		hold:       hold.Read(configuration),
 		plainLists: plain.NewLists(configuration),
 	}
-	m.Proxies.Configuration, m.listAheadReleases = configuration, sync.OnceValue(m.lists.ListAhead)
+	m.Proxies.Configuration, m.aheadRecords = configuration, ahead.Records{Lists: m.lists}
+	m.listAheadRecords = sync.OnceValue(m.aheadRecords.List)
+	m.listSelectedLists = sync.OnceValue(func() []string {
+		names, _ := configuration.ListSelectedLists(context.Background()) // The present lists then stand for them.
+		return names
+	})
 	m.outage.timeout = configuration.ReadTransferTimeout(scheme)
 	m.holdOwners = []*method{m}
 	m.gateway = &gatewayClient{

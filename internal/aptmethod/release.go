@@ -7,10 +7,14 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"pkgswarm/internal/aptmethod/ahead"
 	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/foreignfile"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/debian"
 )
 
@@ -26,45 +30,89 @@ type releaseRequest struct {
 	peerEvents chan event
 	// signature is the Release.gpg file that came with the peer's Release file, or nil.
 	signature []byte
+	// queryIndexes returns the result of [method.queryIndexes] for the peer's file, which it computes once.
+	queryIndexes func() map[string]aptprotocol.Availability
+	// redirect is the mirror's last answer that the comparison has followed, or "".
+	redirect child.Message
 }
 
 // startRelease requests the release file d from the peer and from apt's mirror, concurrently.
 func (m *method) startRelease(d *download) {
 	rememberKeyring(d)
 	d.release = &releaseRequest{peerEvents: make(chan event, 1)}
-	mirrorResults := make(chan child.Message, 1)
-	fetchFirstResult := func() child.Message { return <-mirrorResults }
-	switch {
-	case d.childResult != "":
-		mirrorResults <- d.childResult
-	case m.hold.IsActive():
-		fetchFirstResult = func() child.Message { return <-m.requestComparison(d, mirrorResults) }
-	default:
-		m.requestComparison(d, mirrorResults)
+	mirrorResults, startTime := make(chan child.Message, 1), time.Now()
+	startComparison := sync.OnceFunc(func() {
+		if d.childResult != "" {
+			mirrorResults <- d.childResult
+		} else {
+			m.requestComparison(d, mirrorResults)
+		}
+	})
+	if !m.hold.IsActive() {
+		startComparison()
 	}
 	m.transfers.scheduleTransfer(m.identifyPeerSource(), func() { m.gateway.downloads <- d })
 	go func() {
 		peerEvent := <-d.release.peerEvents
-		switch {
-		case peerEvent == eventDelivered && m.gateway.isPeerOnHold.Load():
-			if m.isAuthentic(d) {
-				m.deliverPeerRelease(d)
-			} else if os.Remove(d.outputPath() + peerSuffix); !m.refuseHeld(d, "") {
-				m.deliverMirrorRelease(d, eventFailed, fetchFirstResult())
+		if peerEvent == eventDelivered && m.gateway.isPeerOnHold.Load() {
+			update := m.describeUpdate(d)
+			if update.IsOnHold = true; m.offerPeerRelease(d, update) {
+				return
 			}
-		case peerEvent == eventAnswered, peerEvent != eventDelivered && m.refuseHeld(d, ""):
-		case peerEvent == eventDelivered, peerEvent == eventDeferred:
-			m.selectRelease(d, peerEvent, fetchFirstResult())
-		default:
-			m.deliverMirrorRelease(d, peerEvent, fetchFirstResult())
+			os.Remove(d.outputPath() + peerSuffix)
+			peerEvent = eventFailed
+		}
+		if peerEvent == eventAnswered || peerEvent != eventDelivered && m.refuseHeld(d, "") {
+			return
+		}
+		startComparison()
+		var firstResult child.Message
+		if peerEvent == eventDelivered && d.position == positionLast {
+			if firstResult = m.waitForMirror(mirrorResults, startTime); firstResult == "" && m.bypassSilentMirror(d) {
+				return
+			}
+		}
+		if firstResult == "" {
+			firstResult = <-mirrorResults
+		}
+		if peerEvent == eventDelivered || peerEvent == eventDeferred {
+			m.selectRelease(d, peerEvent, firstResult)
+		} else {
+			m.deliverMirrorRelease(d, peerEvent, firstResult)
 		}
 	}()
+}
+
+// offerPeerRelease gives apt the peer's release file d if update permits that, and reports whether it did.
+// It is the only path by which apt gets that file. warnings precede it.
+func (m *method) offerPeerRelease(d *download, update ahead.Update, warnings ...string) bool {
+	if !update.UsesPeerRelease() {
+		return false
+	}
+	m.recordAhead(d, update.Mirror.Date)
+	os.Remove(d.outputPath() + mirrorSuffix)
+	// apt sends this time in If-Modified-Since, so a later one than the signed Date would hide the mirror's updates.
+	signedTime := cmp.Or(update.Peer.Date, time.Unix(1, 0))
+	_ = os.Chtimes(d.outputPath()+peerSuffix, signedTime, signedTime) // If the file is gone, the rename fails.
+	m.servedSignatures.Store(d.Path+".gpg", d.release.signature)
+	for _, text := range warnings {
+		m.sendToApt(d, child.NewMessage(child.StatusWarning, d.uri()).WithHeader("Message", text))
+	}
+	m.sendToApt(d, m.moveRelease(d, d.peerResult))
+	return true
+}
+
+// bypassSilentMirror is like offerPeerRelease while the comparison still waits.
+func (m *method) bypassSilentMirror(d *download) bool {
+	update := m.describeUpdate(d)
+	update.HasMirrorFailed = true
+	return m.offerPeerRelease(d, update, "the mirror does not answer, so this file is the pkgswarm peer's")
 }
 
 // formatComparison returns apt's request for d, with another output path.
 func (m *method) formatComparison(d *download) child.Message {
 	acquire := d.acquire.ReplaceHeader("Filename", d.outputPath()+mirrorSuffix)
-	if m.lists.IsRecordedAhead(d.outputPath()) {
+	if _, isAhead := m.aheadRecords.Read(d.outputPath()); isAhead {
 		// The time of apt's list is not the mirror's, and "not modified" would not show that the mirror has caught up.
 		return acquire.ReplaceHeader("Last-Modified", "")
 	}
@@ -88,8 +136,7 @@ func (m *method) requestComparison(d *download, results chan child.Message) chan
 	return results
 }
 
-// selectRelease gives apt the later of the two release files. It uses the peer's without a comparison only after
-// every mirror has failed, and while a mirror answers only if the lists may be ahead of it.
+// selectRelease completes the comparison, and gives apt the release file that [ahead.Update] selects.
 func (m *method) selectRelease(d *download, peerEvent event, firstResult child.Message) {
 	result := m.completeComparison(d, firstResult)
 	mirrorRelease := m.readMirrorRelease(d, result)
@@ -102,25 +149,24 @@ func (m *method) selectRelease(d *download, peerEvent event, firstResult child.M
 		m.repeatAtPeer(d)
 		peerEvent = <-d.release.peerEvents
 	}
-	var usesPeer bool
-	switch {
-	case peerEvent == eventAnswered:
+	if peerEvent == eventAnswered {
 		return
-	case peerEvent != eventDelivered:
-	case hasMirrorFailed:
-		present := readRelease(m.lists.LocateList(d.outputPath()))
-		usesPeer = d.position != positionBeforeAlternate && m.isAuthentic(d) &&
-			(present.TextHash == "" || present.IsSameSuite(readRelease(d.outputPath()+peerSuffix)))
-	case isLaterVersion(readRelease(d.outputPath()+peerSuffix), mirrorRelease):
-		usesPeer = m.isAuthentic(d) && m.mayBeAhead(d)
 	}
-	if usesPeer {
-		// The update must not fail for the record, which serves only later commands.
-		_ = m.lists.RecordAhead(d.outputPath(), d.Path, d.peerResult.LookupValue("SHA256-Hash"))
-		m.deliverPeerRelease(d)
-	} else if result.HasStatus(child.StatusDone) || result.HasStatus(child.StatusFailure) {
+	if peerEvent == eventDelivered && (!hasMirrorFailed || d.position != positionBeforeAlternate) {
+		update := m.describeUpdate(d)
+		if update.Mirror, update.HasMirrorFailed = mirrorRelease, hasMirrorFailed; m.offerPeerRelease(d, update) {
+			return
+		}
+	}
+	switch {
+	case d.release.redirect != "" && result.HasStatus(child.StatusDone) && result.LookupValue("IMS-Hit") != "true" &&
+		mirrorRelease.TextHash != ahead.ReadRelease(d.outputPath()+peerSuffix).TextHash:
+		// The peer lacks the indexes of this file. apt takes them from the mirror to which it was redirected for it.
+		_ = m.aheadRecords.ObserveMirror(d.outputPath(), mirrorRelease) // The record serves only later commands.
+		m.deliverMirrorRelease(d, peerEvent, d.release.redirect)
+	case result.HasStatus(child.StatusDone) || result.HasStatus(child.StatusFailure):
 		m.deliverMirrorRelease(d, peerEvent, result)
-	} else {
+	default:
 		m.deliverMirrorRelease(d, peerEvent, firstResult) // apt reports the redirect that was not followed.
 	}
 }
@@ -129,7 +175,9 @@ func (m *method) selectRelease(d *download, peerEvent event, firstResult child.M
 // after them. Each URI has one budget of retries in this process, so that apt's own do not multiply it.
 func (m *method) completeComparison(d *download, result child.Message) child.Message {
 	for d.childResult == "" {
+		d.release.redirect = ""
 		if targetURI := result.LookupValue("New-URI"); child.IsRedirectAllowed(d.uri(), targetURI) {
+			d.release.redirect = result
 			result = m.FetchWithRedirects(m.ReplaceURI(m.formatComparison(d), targetURI), m.selectChild)
 		}
 		if !isTransientFailure(result) || d.position != positionLast {
@@ -148,15 +196,9 @@ func (m *method) completeComparison(d *download, result child.Message) child.Mes
 
 // isCorrupt reports whether done reports content that lacks the Date and the name that the peer's release file d has.
 func isCorrupt(d *download, done child.Message) bool {
-	release := readRelease(done.LookupValue("Filename"))
+	release := ahead.ReadRelease(done.LookupValue("Filename"))
 	return done.LookupValue("IMS-Hit") != "true" && release.Date.IsZero() && release.Suite+release.Codename == "" &&
-		!readRelease(d.outputPath()+peerSuffix).Date.IsZero()
-}
-
-// isLaterVersion reports whether candidate has a later Date than other, and nothing shows that it belongs to another
-// suite or archive.
-func isLaterVersion(candidate, other debian.ReleaseIdentity) bool {
-	return candidate.IsLaterVersionOf(other)
+		!ahead.ReadRelease(d.outputPath()+peerSuffix).Date.IsZero()
 }
 
 // readMirrorRelease describes the release file that result reports. It returns zero without one.
@@ -165,9 +207,9 @@ func (m *method) readMirrorRelease(d *download, result child.Message) debian.Rel
 	case !result.HasStatus(child.StatusDone):
 		return debian.ReleaseIdentity{}
 	case result.LookupValue("IMS-Hit") == "true":
-		return readRelease(m.lists.LocateList(d.outputPath()))
+		return ahead.ReadRelease(m.lists.LocateList(d.outputPath()))
 	default:
-		return readRelease(d.outputPath() + mirrorSuffix)
+		return ahead.ReadRelease(d.outputPath() + mirrorSuffix)
 	}
 }
 
@@ -182,24 +224,13 @@ func (m *method) fetchDetachedRelease(d *download) debian.ReleaseIdentity {
 	return m.readMirrorRelease(d, m.FetchWithRedirects(acquire, m.selectChild))
 }
 
-func (m *method) deliverPeerRelease(d *download) {
-	os.Remove(d.outputPath() + mirrorSuffix)
-	// apt sends this time in If-Modified-Since, so a later one than the signed Date would hide the mirror's updates.
-	signedTime := cmp.Or(readRelease(d.outputPath()+peerSuffix).Date, time.Unix(1, 0))
-	_ = os.Chtimes(d.outputPath()+peerSuffix, signedTime, signedTime) // If the file is gone, the rename fails.
-	m.servedSignatures.Store(d.Path+".gpg", d.release.signature)
-	m.sendToApt(d, m.moveRelease(d, d.peerResult))
-}
-
 // deliverMirrorRelease passes result, which is that of a comparison, to apt.
 func (m *method) deliverMirrorRelease(d *download, peerEvent event, result child.Message) {
 	os.Remove(d.outputPath() + peerSuffix)
 	defer os.Remove(d.outputPath() + mirrorSuffix)
 	if result.HasStatus(child.StatusDone) {
-		if m.lists.IsRecordedAhead(d.outputPath()) &&
-			!isLaterVersion(readRelease(m.lists.LocateList(d.outputPath())), m.readMirrorRelease(d, result)) {
-			m.lists.ForgetAhead(d.outputPath())
-		}
+		// The record serves only later commands.
+		_ = m.aheadRecords.ObserveMirror(d.outputPath(), m.readMirrorRelease(d, result))
 		result = m.moveRelease(d, result)
 	}
 	if peerEvent == eventMissingInRelease && result.HasStatus(child.StatusFailure) &&
@@ -227,7 +258,7 @@ func (m *method) moveRelease(d *download, done child.Message) child.Message {
 func (m *method) deliverSignature(d *download) bool {
 	value, _ := m.servedSignatures.Load(d.Path)
 	signature, _ := value.([]byte)
-	if len(signature) == 0 || os.WriteFile(d.outputPath(), signature, 0o644) != nil {
+	if len(signature) == 0 || foreignfile.WriteFile(d.outputPath(), signature, 0o644) != nil {
 		return false
 	}
 	size, hash := strconv.Itoa(len(signature)), fmt.Sprintf("%x", sha256.Sum256(signature))
@@ -235,13 +266,4 @@ func (m *method) deliverSignature(d *download) bool {
 	done := child.NewMessage(child.StatusDone, d.uri()).WithHeader("Filename", d.outputPath()).WithHeader("Size", size)
 	m.sendToApt(d, done.WithHeader("SHA256-Hash", hash).WithHeader("Checksum-FileSize-Hash", size))
 	return true
-}
-
-// readRelease describes the release file at path. It returns zero if that is unreadable.
-func readRelease(path string) (release debian.ReleaseIdentity) {
-	if file, err := os.Open(path); err == nil {
-		defer file.Close()
-		release, _ = debian.ReadReleaseIdentity(file)
-	}
-	return release
 }

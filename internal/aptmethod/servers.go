@@ -21,13 +21,17 @@ import (
 // probeOutputPath cannot be created, so no response to a probe leaves a file.
 const probeOutputPath = os.DevNull + "/probe"
 
+// allowsClearText reports whether d may use an http server. An http source may have redirected to https.
+func (d *download) allowsClearText() bool {
+	return !d.RequiresTLS || strings.HasPrefix(d.repositoryURI(), "http:")
+}
+
 // listServerURLs returns the base URLs of the origin and the replicas that d may use, in random order.
 func (m *method) listServerURLs(d *download) []string {
-	// An http source may have redirected to https.
-	allowsClearText := !d.RequiresTLS || strings.HasPrefix(d.repositoryURI(), "http:")
 	serverURLs := slices.Clone(aptprotocol.LoadOverrides(m.configuration).ListServerURLs())
 	serverURLs = slices.DeleteFunc(serverURLs, func(serverURL string) bool {
-		isAllowed := strings.HasPrefix(serverURL, "https:") || strings.HasPrefix(serverURL, "http:") && allowsClearText
+		isAllowed := strings.HasPrefix(serverURL, "https:") ||
+			strings.HasPrefix(serverURL, "http:") && d.allowsClearText()
 		return !isAllowed || m.configuration.IsSchemeDisabled(serverURL)
 	})
 	rand.Shuffle(len(serverURLs), func(i, j int) { serverURLs[i], serverURLs[j] = serverURLs[j], serverURLs[i] })
@@ -125,18 +129,17 @@ func (m *method) findAnsweringServer(serverURLs []string) (answeringURL string, 
 			result := m.fetchProbe(serverURL, index.FormatObjectPath(index.Hash{}), probeOutputPath, pool)
 			return !slices.Contains(transientReasons, result.LookupValue("FailReason"))
 		}
-		probe.answeringURL, probe.hasTimedOut = m.probeServers(serverURLs, isAnswering)
+		probe.answeringURL, probe.hasTimedOut = m.probeServers(serverURLs, m.requestTemplate.SourceTimeout, isAnswering)
 		probe.endTime = time.Now()
 	}
 	return probe.answeringURL, probe.hasTimedOut
 }
 
-// probeServers returns the first of serverURLs for which isUsable returns true within the source timeout, or "".
-// It starts the calls over half of that time, so that usually only one server gets a request.
+// probeServers returns the first of serverURLs for which isUsable returns true within timeout, or "".
+// It starts the calls over half of the source timeout, so that usually only one server gets a request.
 func (m *method) probeServers(
-	serverURLs []string, isUsable func(serverURL string, pool *child.Pool) bool,
+	serverURLs []string, timeout time.Duration, isUsable func(serverURL string, pool *child.Pool) bool,
 ) (usableURL string, hasTimedOut bool) {
-	timeout := m.requestTemplate.SourceTimeout
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	results := make(chan string, len(serverURLs))
@@ -144,7 +147,7 @@ func (m *method) probeServers(
 		pool := child.NewTemporaryPool(m.firstMessage)
 		defer pool.InterruptProcesses()
 		go func() {
-			delay := timeout / 2 * time.Duration(serverIndex) / time.Duration(len(serverURLs))
+			delay := m.requestTemplate.SourceTimeout / 2 * time.Duration(serverIndex) / time.Duration(len(serverURLs))
 			if !notify.WaitForDelay(ctx, delay) || !isUsable(serverURL, pool) {
 				serverURL = ""
 			}

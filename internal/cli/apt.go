@@ -12,6 +12,7 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod"
+	"pkgswarm/internal/aptmethod/ahead"
 	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/index"
 )
@@ -265,7 +266,7 @@ func disableApt(command *cobra.Command, system aptconfig.System, includesAll boo
 		return err
 	}
 	defer unlock()
-	if hasRemoved, err := lists.RemoveAhead(); err != nil {
+	if hasRemoved, err := (ahead.Records{Lists: lists}).RemoveLists(); err != nil {
 		return err
 	} else if hasRemoved {
 		fmt.Fprintln(output, "deleted the package lists that were ahead of the mirror; run 'apt update'")

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/aptmethod/child"
 	"pkgswarm/internal/aptmethod/hold"
 	"pkgswarm/internal/aptmethod/withdrawal"
@@ -39,6 +40,8 @@ func newAptHookCommands() (commands []*cobra.Command) {
 	addCommand("check-lists", "Fail if apt's lists are later than the held generation", runForEachArchive(checkLists))
 	addCommand("remove-later-lists", "Delete the lists that fail check-lists, and fail if there were any",
 		runForEachArchive(removeLaterLists))
+	addCommand("review-ahead-lists", "Return to the mirror's lists if the swarm cannot deliver the later ones",
+		runForEachArchive(reviewAheadLists))
 	addCommand("copy-overrides", "Renew apt's copy of the peer's hold and withdrawals",
 		runForEachArchive(copyOverrides))
 	addCommand("print-savings", "Print what peers and deltas have saved since the last such line", printSavings)
@@ -85,6 +88,15 @@ func checkLists(command *cobra.Command, firstMessage child.Message) error {
 	// A peer of f16bded sends neither its hold nor its signed states.
 	if len(answer.SignedStates) > 0 && !answer.IsOnHold {
 		return nil
+	}
+	return err
+}
+
+func reviewAheadLists(command *cobra.Command, firstMessage child.Message) error {
+	listPaths, err := aptmethod.ReviewAheadLists(command.Context(), firstMessage)
+	for _, listPath := range listPaths {
+		fmt.Fprintf(command.ErrOrStderr(), "W: pkgswarm: %s returns to the mirror's earlier version, "+
+			"because no server of the swarm answers and the peer lacks the upgrade\n", filepath.Base(listPath))
 	}
 	return err
 }

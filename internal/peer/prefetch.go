@@ -33,6 +33,8 @@ type prefetchInput struct {
 	dpkgStatusModTime int64
 	aptModTime        int64
 	rosterSequence    uint64
+	// aheadTime is when apt last got lists that are ahead of its mirror.
+	aheadTime time.Time
 }
 
 func (p *peer) readPrefetchInput() prefetchInput {
@@ -45,7 +47,7 @@ func (p *peer) readPrefetchInput() prefetchInput {
 		input.dpkgStatusModTime = info.ModTime().UnixNano()
 	}
 	if system, isFound := aptconfig.FindSystem(p.config.DpkgStatusPath); isFound {
-		input.aptModTime = system.ReadChangeTime().UnixNano()
+		input.aptModTime, input.aheadTime = system.ReadChangeTime().UnixNano(), system.ReadAheadTime()
 	}
 	return input
 }
@@ -77,6 +79,9 @@ func (p *peer) runPrefetch(ctx context.Context) {
 			if input.generation != previous.generation || input.rosterSequence != previous.rosterSequence {
 				downloads.Delay = prefetch.DrawDelay(p.tracker.SwarmSize(), random)
 				startTime = pacer.HandlePublish(time.Now(), downloads.Delay)
+			}
+			if input.aheadTime.After(previous.aheadTime) {
+				downloads.Delay, startTime = 0, pacer.StartNow(time.Now())
 			}
 			previous = input
 			pass.Go(func() {

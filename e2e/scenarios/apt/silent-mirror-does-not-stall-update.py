@@ -4,7 +4,6 @@
 Trigger: after a publish, apt's mirror accepts connections and sends no response.
 Expected: `apt-get update` ends within 30 s with the peer's lists. The control's mirror answers with the previous release.
 """
-# expected-failure: update timed out
 
 from lib import IS_CONTROL
 

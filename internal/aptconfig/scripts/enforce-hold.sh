@@ -13,5 +13,10 @@ for path in '@LISTS_DIRECTORY@'/*_'@PLAIN_LIST@'; do
 	[ "$1" != before ] || [ ! -e "$path" ] || [ -s "$path" ] || rm -f "$path"
 done
 [ "$1" != before ] || renew_copies
+# Lists that are ahead of the mirror return to its own if the swarm cannot deliver. The update proceeds after a failure.
+for path in '@AHEAD_PREFIX@'*; do
+	[ "$1" != before ] || [ ! -e "$path" ] || ! can_start_program || run_program review-ahead-lists
+	break
+done
 is_on_hold && can_start_program || exit 0
 run_program remove-later-lists || [ "$1" = before ]

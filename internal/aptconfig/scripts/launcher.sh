@@ -26,12 +26,33 @@ add_fetched_withdrawals() {
 	exec 4<&-
 } 2>/dev/null
 
+# find_alternates sets alternates to a line for the package at each server of the swarm, if the lists of its source
+# are ahead of the mirror. It fails otherwise, and for apt's second request. It starts no process.
+find_alternates() {
+	alternates=''
+	case $uri in "$source_uri"*) ;; *) return 1 ;; esac
+	case $redirected_hashes in *"$hash"*) return 1 ;; esac
+	# A record has no credentials.
+	public_uri=$source_uri authority=${source_uri#*//} authority=${authority%%/*}
+	[ "$authority" = "${authority#*@}" ] || public_uri=$source_scheme://${source_uri#*@}
+	for record_path in '@AHEAD_PREFIX@'*; do
+		[ -z "$alternates" ] && [ -f "$record_path" ] && [ ! -L "$record_path" ] || continue
+		recorded_uri=''
+		while read -r key value; do
+			[ "$key" != source ] || recorded_uri=$value
+			[ "$key $recorded_uri" != "server $public_uri" ] ||
+				alternates="$alternates ${value%/}/.pkgswarm/objects/${hash%"${hash#??}"}/$hash$newline"
+		done <"$record_path"
+	done
+	[ -n "$alternates" ] && redirected_hashes="$redirected_hashes $hash"
+}
+
 # filter_requests copies apt's messages, but answers each request for a withdrawn file on descriptor 3, if pkgswarm is
 # installed. It answers one for Plain-Hashes with an empty file, as pkgswarm does after a failure: apt's own method could
-# fail the update.
+# fail the update. It gives apt the servers of the swarm as alternates for a package that the mirror may lack.
 filter_requests() {
-	settings='' has_fetched='' is_download_only=''
-	message='' uri='' hash='' is_index='' is_in_cache='' list_path='' hashes='' source_scheme=''
+	settings='' has_fetched='' is_download_only='' redirected_hashes=''
+	message='' uri='' hash='' is_index='' is_in_cache='' list_path='' hashes='' source_scheme='' source_uri=''
 	while IFS= read -r line; do
 		message=$message$line$newline
 		field=${line#Expected-}
@@ -40,7 +61,7 @@ filter_requests() {
 		'Config-Item: APT::Get::Download-Only='[1ty]*) is_download_only=1 ;;
 		'Config-Item: '*) settings=$settings${line#* }$newline ;;
 		'URI: '*) uri=${line#* } ;;
-		'Target-Repo-URI: '*) source_scheme=${line#* } source_scheme=${source_scheme%%:*} ;;
+		'Target-Repo-URI: '*) source_uri=${line#* } source_scheme=${source_uri%%:*} ;;
 		'Expected-SHA256: '*) hash=${line#* } ;;
 		'Index-File: true') is_index=1 ;;
 		'Filename: '*_Plain-Hashes) list_path=${line#* } ;;
@@ -58,10 +79,12 @@ filter_requests() {
 				printf '400 URI Failure\nURI: %s\nMessage: pkgswarm: %s\n\n' "$uri" "$refusal" >&3
 			elif [ -n "$is_unchecked" ]; then
 				printf '400 URI Failure\nURI: %s\nMessage: %s\nTransient-Failure: true\n\n' "$uri" "$fork_error" >&3
+			elif [ -n "$hash" ] && [ -n "$source_uri" ] && find_alternates; then
+				printf '103 Redirect\nURI: %s\nNew-URI: %s\nAlternate-URIs:%s\n' "$uri" "$uri" "$alternates" >&3
 			else
 				printf '%s' "$message"
 			fi
-			message='' uri='' hash='' is_index='' is_in_cache='' list_path='' hashes='' source_scheme=''
+			message='' uri='' hash='' is_index='' is_in_cache='' list_path='' hashes='' source_scheme='' source_uri=''
 			;;
 		esac
 	done

@@ -52,7 +52,7 @@ func (h Hold) FindRefusal(acquire child.Message, contentPath string, isPeerOnHol
 	}
 	if !h.isInArchive(acquire) && !h.isInLaterSuite(uri) {
 		// A redirect can change the name in uri, but not that in outputPath.
-		if contentPath == "" || parseSuitePrefix(outputPath) == "" || !h.isLaterRelease(contentPath) {
+		if contentPath == "" || !aptconfig.IsReleaseList(outputPath) || !h.isLaterRelease(contentPath) {
 			return nil
 		}
 		h.laterSuiteURIs.Store(strings.TrimSuffix(uri, path.Base(uri)), nil)
@@ -119,7 +119,7 @@ func isLaterThanHeld(release debian.ReleaseIdentity, heldReleases []debian.Relea
 		case !held.MayShareArchive(release):
 		case held.Suite == release.Suite && (held.Suite != "" || held.Codename == release.Codename):
 			suiteDates = append(suiteDates, held.Date)
-		case held.Codename == release.Codename && held.Codename != "" && !(isPocket(held) && isPocket(release)):
+		case held.Codename == release.Codename && held.Codename != "" && (!isPocket(held) || !isPocket(release)):
 			codenameDates = append(codenameDates, held.Date)
 		}
 	}

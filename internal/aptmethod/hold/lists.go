@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"pkgswarm/internal/aptconfig"
 )
 
 // ErrLaterLists reports package lists of a later generation than the held one.
@@ -21,16 +23,12 @@ func (h Hold) CheckLists(listsDirectory string) error {
 	return nil
 }
 
-// RemoveLaterLists deletes the lists that fail [Hold.CheckLists], because apt never replaces lists with earlier ones.
-// It returns the names of their release files, which it deletes last, so that a crash hides no later list.
+// RemoveLaterLists deletes the lists that fail [Hold.CheckLists], and returns the names of their release files.
 func (h Hold) RemoveLaterLists(listsDirectory string) (releaseNames []string, err error) {
-	names := listNames(listsDirectory)
-	releaseNames = h.listLaterReleases(listsDirectory, names)
+	releaseNames = h.listLaterReleases(listsDirectory, listNames(listsDirectory))
 	for _, releaseName := range releaseNames {
-		for _, name := range append(selectSuiteFiles(releaseName, names), releaseName) {
-			if err := os.Remove(filepath.Join(listsDirectory, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
-				return nil, err
-			}
+		if err := (aptconfig.Lists{Directory: listsDirectory}).RemoveSuite(releaseName); err != nil {
+			return nil, err
 		}
 	}
 	return releaseNames, nil
@@ -41,28 +39,8 @@ func (h Hold) listLaterReleases(listsDirectory string, names []string) []string 
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return parseSuitePrefix(name) == "" || !h.isLaterRelease(filepath.Join(listsDirectory, name)) ||
+		return !aptconfig.IsReleaseList(name) || !h.isLaterRelease(filepath.Join(listsDirectory, name)) ||
 			(h.isOtherList != nil && h.isOtherList(name))
-	})
-}
-
-// parseSuitePrefix returns the start of the names of a suite's lists if name is its release file, or else "".
-func parseSuitePrefix(name string) string {
-	if !strings.HasSuffix(name, "_InRelease") && !strings.HasSuffix(name, "_Release") {
-		return ""
-	}
-	return name[:strings.LastIndexByte(name, '_')+1]
-}
-
-// selectSuiteFiles returns the other names of the suite of releaseName, without those of suites in its subdirectories.
-func selectSuiteFiles(releaseName string, names []string) []string {
-	prefix := parseSuitePrefix(releaseName)
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return name == releaseName || !strings.HasPrefix(name, prefix) ||
-			slices.ContainsFunc(names, func(otherName string) bool {
-				otherPrefix := parseSuitePrefix(otherName)
-				return len(otherPrefix) > len(prefix) && strings.HasPrefix(name, otherPrefix)
-			})
 	})
 }
 

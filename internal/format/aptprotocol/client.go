@@ -79,11 +79,23 @@ func (g Gateway) FetchOverrides(ctx context.Context, confirmation Confirmation) 
 func (g Gateway) readResource(
 	ctx context.Context, target string, readBody func(io.Reader) error,
 ) (GatewayIdentity, error) {
+	return g.sendRequest(ctx, http.MethodGet, target, func(response *http.Response) error {
+		if response.StatusCode != http.StatusOK {
+			return fmt.Errorf("status %d %s", response.StatusCode, http.StatusText(response.StatusCode))
+		}
+		return readBody(response.Body)
+	})
+}
+
+// sendRequest calls readResponse only for a response of the peer.
+func (g Gateway) sendRequest(
+	ctx context.Context, method, target string, readResponse func(*http.Response) error,
+) (GatewayIdentity, error) {
 	var remoteAddress net.Addr
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		remoteAddress = info.Conn.RemoteAddr()
 	}})
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+g.Address+target, nil)
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+g.Address+target, nil)
 	if err != nil {
 		return GatewayIdentity{}, err
 	}
@@ -99,8 +111,5 @@ func (g Gateway) readResource(
 	if err != nil {
 		return GatewayIdentity{}, err
 	}
-	if response.StatusCode != http.StatusOK {
-		return GatewayIdentity{}, fmt.Errorf("status %d %s", response.StatusCode, http.StatusText(response.StatusCode))
-	}
-	return identity, readBody(response.Body)
+	return identity, readResponse(response)
 }

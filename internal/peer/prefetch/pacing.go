@@ -39,5 +39,12 @@ func (p *Pacer) HandlePublish(now time.Time, delay time.Duration) time.Time {
 	return p.startTime
 }
 
+// StartNow ends the delay of the pending pass, and returns now. Lists that are ahead of apt's mirror name packages
+// that only the swarm has, so the peer fetches them while that is reachable.
+func (p *Pacer) StartNow(now time.Time) time.Time {
+	p.startTime = now
+	return now
+}
+
 // FinishPass records the end of an attempt that was not canceled.
 func (p *Pacer) FinishPass() { p.hasFinished = true }

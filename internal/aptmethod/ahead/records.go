@@ -1,0 +1,218 @@
+package ahead
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/foreignfile"
+	"pkgswarm/internal/format/debian"
+)
+
+const maxRecordSize = 64 << 10
+
+// A record's first line is the archive path. Each further line is the SHA-256 hash of a release file that was ahead,
+// or one of these keys, a space and a value. The launcher reads the source and the servers.
+const (
+	sourceKey     = "source"
+	serverKey     = "server"
+	mirrorDateKey = "mirror-date"
+	tlsKey        = "requires-tls"
+)
+
+// Record describes a release file that apt's mirror may lack. Release 0.3.0 recorded only its paths and hashes.
+type Record struct {
+	// ListPath is the file in apt's lists.
+	ListPath, ArchivePath string
+	// SourceURI has no credentials.
+	SourceURI string
+	// ServerURLs lists the content servers that this source may use.
+	ServerURLs  []string
+	RequiresTLS bool
+	// MirrorDate is the latest Date that the source has given.
+	MirrorDate time.Time
+	hashes     []string
+}
+
+// Records has one record for each suite that is ahead. apt's sandbox user writes them.
+// Each releasePath is a path whose base name is that of a suite's release file in Lists.
+type Records struct{ Lists aptconfig.Lists }
+
+// ReadRelease describes the release file at path. It returns zero if that is unreadable.
+func ReadRelease(path string) debian.ReleaseIdentity {
+	content, _ := foreignfile.ReadFile(path, debian.MaxReleaseSize)
+	release, err := debian.ReadReleaseIdentity(bytes.NewReader(content))
+	if err != nil {
+		return debian.ReleaseIdentity{}
+	}
+	return release
+}
+
+// hashFile returns "" if the file at path is unreadable.
+func hashFile(path string) string {
+	content, err := foreignfile.ReadFile(path, debian.MaxReleaseSize)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(content))
+}
+
+// Read returns the suite's record, and whether that describes apt's present release file.
+func (r Records) Read(releasePath string) (record Record, isAhead bool) {
+	record.ListPath = r.Lists.LocateList(releasePath)
+	content, err := foreignfile.ReadFile(r.Lists.LocateAheadRecord(releasePath), maxRecordSize)
+	if err != nil {
+		return record, false
+	}
+	lines := strings.Split(string(content), "\n")
+	record.ArchivePath = lines[0]
+	for _, line := range lines[1:] {
+		switch key, value, _ := strings.Cut(line, " "); key {
+		case sourceKey:
+			record.SourceURI = value
+		case serverKey:
+			record.ServerURLs = append(record.ServerURLs, value)
+		case tlsKey:
+			record.RequiresTLS = value == "true"
+		case mirrorDateKey:
+			seconds, _ := strconv.ParseInt(value, 10, 64)
+			record.MirrorDate = time.Unix(seconds, 0)
+		case "":
+		default:
+			record.hashes = append(record.hashes, line)
+		}
+	}
+	return record, slices.Contains(record.hashes, hashFile(record.ListPath))
+}
+
+func (r Records) write(record Record) error {
+	lines := slices.Concat([]string{record.ArchivePath}, record.hashes, []string{
+		sourceKey + " " + record.SourceURI, fmt.Sprint(tlsKey, " ", record.RequiresTLS),
+		fmt.Sprint(mirrorDateKey, " ", record.MirrorDate.Unix()),
+	})
+	for _, serverURL := range record.ServerURLs {
+		lines = append(lines, serverKey+" "+serverURL)
+	}
+	path := r.Lists.LocateAheadRecord(record.ListPath)
+	if err := durable.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"), 0o644); err != nil {
+		return fmt.Errorf("record that %s is ahead of the mirror: %w", record.ArchivePath, err)
+	}
+	return nil
+}
+
+// Save records that apt is about to get the peer's release file at peerPath. It keeps the present list's hash if that
+// is ahead, because the update may fail. Otherwise the present list is one that the source has given.
+func (r Records) Save(record Record, peerPath string) error {
+	previous, isAhead := r.Read(record.ListPath)
+	record.hashes = []string{hashFile(peerPath)}
+	if isAhead {
+		record.hashes = append(record.hashes, hashFile(previous.ListPath))
+	} else {
+		previous.MirrorDate = ReadRelease(previous.ListPath).Date
+	}
+	if previous.MirrorDate.After(record.MirrorDate) {
+		record.MirrorDate = previous.MirrorDate
+	}
+	return r.write(record)
+}
+
+// ObserveMirror updates the suite's record when apt gets mirror, the mirror's release file. It deletes the record only
+// if the mirror has caught up, and so not for a portal's page or another suite.
+func (r Records) ObserveMirror(releasePath string, mirror debian.ReleaseIdentity) error {
+	record, isAhead := r.Read(releasePath)
+	present := ReadRelease(record.ListPath)
+	switch {
+	case !isAhead || mirror.TextHash == "" || !mirror.IsSameSuite(present):
+		return nil
+	case !present.Date.After(mirror.Date):
+		return r.remove(releasePath)
+	case mirror.Date.After(record.MirrorDate):
+		record.MirrorDate = mirror.Date
+		return r.write(record)
+	default:
+		return nil
+	}
+}
+
+func (r Records) remove(releasePath string) error {
+	if err := os.Remove(r.Lists.LocateAheadRecord(releasePath)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// List returns the records of the suites that are ahead.
+func (r Records) List() (records []Record) {
+	for _, name := range r.Lists.ListAheadRecords() {
+		if record, isAhead := r.Read(name); isAhead {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+// RemoveObsolete deletes the records of release files that apt no longer has, and the empty lists that stand for
+// skipped indexes, so that apt requests those again. No update may be in progress.
+func (r Records) RemoveObsolete() (err error) {
+	for _, name := range r.Lists.ListAheadRecords() {
+		for _, path := range r.Lists.ListIndexes(name) {
+			if info, statError := os.Lstat(path); statError == nil && info.Size() == 0 {
+				err = errors.Join(err, os.Remove(path))
+			}
+		}
+		if _, isAhead := r.Read(name); !isAhead {
+			err = errors.Join(err, r.remove(name))
+		}
+	}
+	return err
+}
+
+// RemoveLists deletes the lists of each suite that is ahead, and then all records. It reports whether there were any.
+func (r Records) RemoveLists() (hasRemoved bool, err error) {
+	for _, record := range r.List() {
+		if err := r.Lists.RemoveSuite(record.ListPath); err != nil {
+			return hasRemoved, err
+		}
+		hasRemoved = true
+	}
+	return hasRemoved, r.RemoveObsolete()
+}
+
+// ReturnToMirror replaces the suite's lists with its release files in mirrorLists. The next update then downloads the
+// indexes, and rejects any earlier release file. After a crash, the suite is still ahead or has the mirror's files.
+func (r Records) ReturnToMirror(record Record, mirrorLists aptconfig.Lists) error {
+	if err := r.Lists.RemoveIndexes(record.ListPath); err != nil {
+		return err
+	}
+	obsoletePaths := r.Lists.ListReleaseFiles(record.ListPath)
+	for _, mirrorPath := range mirrorLists.ListReleaseFiles(record.ListPath) {
+		listPath := r.Lists.LocateList(mirrorPath)
+		content, err := foreignfile.ReadFile(mirrorPath, debian.MaxReleaseSize)
+		if err != nil {
+			return err
+		}
+		// apt sends the file's time in If-Modified-Since.
+		modTime := cmp.Or(ReadRelease(mirrorPath).Date, time.Unix(1, 0))
+		err = cmp.Or(durable.WriteFile(listPath, content, 0o644), os.Chtimes(listPath, modTime, modTime))
+		if err != nil {
+			return err
+		}
+		obsoletePaths = slices.DeleteFunc(obsoletePaths, func(path string) bool { return path == listPath })
+	}
+	for _, path := range obsoletePaths {
+		if err := os.Remove(path); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(durable.SyncDirectory(r.Lists.Directory), r.remove(record.ListPath))
+}
