@@ -113,6 +113,9 @@ func writeVersions(table io.Writer, packageName string, result report.Report) {
 	}
 	for _, version := range result.Versions {
 		state := map[bool]string{true: "live", false: "retired"}[version.IsLive]
+		if version.IsWithdrawn {
+			state = "withdrawn"
+		}
 		fmt.Fprintf(table, "%s\t%s\t%d\n", version.Version, state, version.HolderCount)
 	}
 }

@@ -29,6 +29,9 @@ func (p *peer) newUsageMeter() *usagemeter.Meter {
 
 func (p *peer) readUsageCounters() usagemeter.Counters {
 	bytesByServer, stats := p.exchange.CountBytesByServer(), p.exchange.Stats()
+	if p.replica != nil {
+		stats.BytesUploaded += p.replica.Statistics().UploadedBytes
+	}
 	return usagemeter.Counters{
 		FromPeers: stats.BytesFromPeers, FromServers: stats.BytesFromMirrors + stats.BytesFromOrigin,
 		SavedWithDeltas: p.rebuilder.Statistics().BytesSaved, Uploaded: stats.BytesUploaded, ByServerURL: bytesByServer,

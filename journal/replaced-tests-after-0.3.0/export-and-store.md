@@ -5,3 +5,4 @@
 | `TestEveryUnknownContentIsPreservedUntilItIsWithdrawn` | It also expects the copy of stored content to be preserved. | An export no longer owns such a copy. |
 | `TestMovedExportWithoutAStagingTreeOpensOnlyWithoutForeignFiles` | Its set-up deletes the staging tree with `os.RemoveAll`. | `RemoveStagingTrees` is gone. |
 | `TestFailureBeforeTheBodyGivesEmpty503AndKeepsTheConnection` | It pipelines its 150 requests. | It required the short timeout for requests that arrive after a stall, which `request-after-stall-has-full-timeout.py` forbids. |
+| `flipBit` in the store's tests | It changes one byte in place. | Its truncation raced with the store's writes. |

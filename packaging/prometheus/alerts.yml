@@ -1,4 +1,4 @@
-# Example alert rules. They assume scrape jobs whose names start with "pkgswarm".
+# Example alert rules. They assume scrape jobs whose names start with "pkgswarm", one for each swarm.
 groups:
   - name: pkgswarm
     rules:
@@ -23,7 +23,7 @@ groups:
           summary: "A publish failed. Read the origin's log and publish again."
 
       - alert: PkgswarmNoRecentPublish
-        expr: time() - max(pkgswarm_tracker_head_timestamp_seconds) > 24 * 3600
+        expr: time() - max by (job) (pkgswarm_tracker_head_timestamp_seconds) > 24 * 3600
         labels: {severity: warning}
         annotations:
           summary: "Nothing was published for a day. Check the archive tool's post-publish command."
@@ -56,7 +56,7 @@ groups:
           summary: "{{ $labels.instance }} saw generation {{ $value }} used twice. Run pkgswarm rotate-key --stolen, and publish."
 
       - alert: PkgswarmTrackerBehind
-        expr: pkgswarm_tracker_generation < scalar(max(pkgswarm_tracker_generation))
+        expr: pkgswarm_tracker_generation < on (job) group_left max by (job) (pkgswarm_tracker_generation)
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -78,8 +78,8 @@ groups:
 
       - alert: PkgswarmLowPeerShare
         expr: >
-          sum(increase(pkgswarm_origin_report_server_bytes_total[1d]))
-          > sum(increase(pkgswarm_origin_report_peer_bytes_total[1d])) + sum(increase(pkgswarm_origin_report_delta_saved_bytes_total[1d]))
+          sum by (job) (increase(pkgswarm_origin_report_server_bytes_total[1d]))
+          > sum by (job) (increase(pkgswarm_origin_report_peer_bytes_total[1d])) + sum by (job) (increase(pkgswarm_origin_report_delta_saved_bytes_total[1d]))
         for: 6h
         labels: {severity: warning}
         annotations:

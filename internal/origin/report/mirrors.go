@@ -9,6 +9,7 @@ import (
 
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/publishlog"
 	"pkgswarm/internal/transfer/mirror"
 )
 
@@ -21,8 +22,8 @@ type Mirror struct {
 	Reachable bool   `json:"reachable"`
 	// Generation is zero if the mirror is unreachable, or has no known generation.
 	Generation uint64 `json:"generation"`
-	// MissingPublishCount counts the later publishes among the last 100. LagSeconds is the age of the first of them.
-	// Both are zero for an unreachable mirror.
+	// MissingPublishCount counts the later publishes among the last 100. LagSeconds is the age of the first of them,
+	// or of the mirror's head if it lacks all. Both are zero for an unreachable mirror.
 	MissingPublishCount int       `json:"missing_publish_count"`
 	LagSeconds          int64     `json:"lag_seconds"`
 	Error               string    `json:"error,omitempty"`
@@ -32,6 +33,8 @@ type Mirror struct {
 type mirrorObservation struct {
 	time       time.Time
 	generation uint64
+	// headTime is that of the mirror's signed head, or zero.
+	headTime time.Time
 	// requestErr means that the mirror is unreachable, and contentErr that its generation is unknown.
 	requestErr, contentErr error
 }
@@ -75,6 +78,8 @@ func (r *Reporter) evaluateInspection(inspection mirror.Inspection, currentGener
 		state, err := r.config.Swarm.VerifyState(inspection.State)
 		if observation.generation = state.Version().Generation; err != nil {
 			observation.contentErr = fmt.Errorf("its %s is not a state of this swarm: %w", index.StatePath, err)
+		} else if state.Head != nil {
+			observation.headTime = state.Head.Time
 		}
 	case inspection.HasNewestRelease:
 		observation.generation = currentGeneration
@@ -108,6 +113,10 @@ func (r *Reporter) listMirrors() []Mirror {
 				described.MissingPublishCount++
 				described.LagSeconds = max(int64(observation.time.Sub(publish.Time).Seconds()), 0)
 			}
+		}
+		// The first missing publish may have left the record. The mirror's own head precedes it.
+		if described.MissingPublishCount >= publishlog.MaxLength && !observation.headTime.IsZero() {
+			described.LagSeconds = max(int64(observation.time.Sub(observation.headTime).Seconds()), described.LagSeconds)
 		}
 		mirrors = append(mirrors, described)
 	}

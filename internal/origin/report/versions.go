@@ -28,13 +28,15 @@ type Version struct {
 	HolderCount int    `json:"holder_count"`
 	// IsLive is false once the archive no longer has the version.
 	IsLive bool `json:"live"`
+	// IsWithdrawn is set if a file of the version is withdrawn.
+	IsWithdrawn bool `json:"withdrawn,omitempty"`
 
 	keys []index.BlobKey
 }
 
 // listVersions returns the live and retained versions of a package, newest first, without counts.
 func (r *Reporter) listVersions(packageName string) ([]Version, error) {
-	versions := map[string]Version{}
+	versions, roster := map[string]Version{}, r.config.States.Roster()
 	for record, err := range r.config.Catalog.Records("") {
 		if err != nil {
 			return nil, err
@@ -50,6 +52,7 @@ func (r *Reporter) listVersions(packageName string) ([]Version, error) {
 		known := versions[name]
 		versions[name] = Version{
 			Version: name, IsLive: known.IsLive || !record.Retired, keys: append(known.keys, record.Key),
+			IsWithdrawn: known.IsWithdrawn || roster.IsWithdrawn(record.SHA256),
 		}
 	}
 	if len(versions) == 0 {

@@ -55,7 +55,7 @@ type State struct {
 	// Contacts lists reachable peers, newest last, for use without a tracker.
 	Contacts []discovery.Contact `json:"contacts"`
 	// Uplinks lists the upload rates of recent networks, newest last.
-	Uplinks []Uplink `json:"uplinks,omitempty"`
+	Uplinks UplinkList `json:"uplinks,omitempty"`
 	// UploadUsage counts against the monthly upload limit.
 	UploadUsage uploadpolicy.Usage `json:"upload_usage"`
 	// HasTLSSource is set once a client with an https source has requested a file of the swarm.

@@ -1,6 +1,7 @@
 package localstate
 
 import (
+	"encoding/json"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -9,6 +10,16 @@ import (
 	"pkgswarm/internal/format/index/indextest"
 	"pkgswarm/internal/testing/testcheck"
 )
+
+func TestUnreadableUplinksKeepTheOtherFields(t *testing.T) {
+	for _, uplinks := range []string{`7`, `[{"network":"x"}]`, `[{"rate":"fast"}]`} {
+		var state State
+		err := json.Unmarshal([]byte(`{"uplinks":`+uplinks+`,"served_generation":5}`), &state)
+		if err != nil || state.Uplinks != nil || state.ServedGeneration != 5 {
+			t.Errorf("uplinks %s: expected none and generation 5, actual %+v, error %v", uplinks, state, err)
+		}
+	}
+}
 
 func TestLocalStateIsReadExactlyAfterDamage(t *testing.T) {
 	swarm, path := indextest.NewSwarm(t, "127.0.0.1:1"), filepath.Join(t.TempDir(), "peer.json")

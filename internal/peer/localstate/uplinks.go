@@ -1,6 +1,7 @@
 package localstate
 
 import (
+	"encoding/json"
 	"net/netip"
 	"slices"
 )
@@ -13,6 +14,17 @@ type Uplink struct {
 	Network netip.Prefix `json:"network"`
 	// Rate is in bytes per second.
 	Rate int64 `json:"rate"`
+}
+
+// UplinkList is a list of measurements, which the peer can repeat.
+type UplinkList []Uplink
+
+// UnmarshalJSON discards an unreadable list, so that it cannot prevent a start.
+func (l *UplinkList) UnmarshalJSON(encoded []byte) error {
+	if json.Unmarshal(encoded, (*[]Uplink)(l)) != nil {
+		*l = nil
+	}
+	return nil //nolint:nilerr // See above.
 }
 
 // DeriveNetwork returns the network of a public address. It is wide enough to outlast a change of a dynamic address.

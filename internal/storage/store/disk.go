@@ -54,6 +54,7 @@ type disk struct {
 	interceptOperation Interceptor
 	writeSlots         chan struct{}
 	readSlots          chan struct{}
+	fileReads          fileReadLimiter
 	mutations          mutationList
 	accessTimes        accessTimeQueue
 }
@@ -103,6 +104,7 @@ func (d *disk) runMutation(kind Operation, path string, perform func() error) er
 func (d *disk) useFile(path string, flags int, use func(*os.File) error) error {
 	slots := d.writeSlots
 	if flags == os.O_RDONLY {
+		defer d.fileReads.acquireSlot(path)()
 		slots = d.readSlots
 	}
 	slots <- struct{}{}

@@ -118,10 +118,16 @@ func requireEmpty(t testing.TB, s *Store) {
 }
 
 func flipBit(path string, offset int) error {
-	content, err := os.ReadFile(path)
+	// A rewrite would truncate the file under a concurrent write of the store.
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
-	content[offset] ^= 1
-	return os.WriteFile(path, content, fileMode)
+	defer file.Close()
+	var content [1]byte
+	if _, err := file.ReadAt(content[:], int64(offset)); err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte{content[0] ^ 1}, int64(offset))
+	return err
 }

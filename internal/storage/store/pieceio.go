@@ -34,6 +34,7 @@ func (d *disk) useDataFile(operationName, path string, flags int, use func(dataF
 }
 
 func (d *disk) readAt(path string, buffer []byte, offset int64) error {
+	defer d.fileReads.acquireSlot(path)()
 	d.readSlots <- struct{}{}
 	defer func() { <-d.readSlots }()
 	return d.useDataFile("read", path, unix.O_RDONLY, func(file dataFile) error {

@@ -56,7 +56,7 @@ type Stall struct {
 }
 
 // ListStalls returns the downloads that have received no piece for minDuration. It omits
-// relays, and downloads that only wait for their turn while others progress.
+// relays, prefetches that defer their fallback, and downloads that only wait for their turn while others progress.
 func (s *Scheduler) ListStalls(minDuration time.Duration) (stalls []Stall) {
 	for _, d := range s.downloads.values {
 		stall := Stall{Key: d.Key, Duration: s.now - max(d.startedAt, d.lastPieceAt), Cause: StallNoSource}
@@ -67,7 +67,7 @@ func (s *Scheduler) ListStalls(minDuration time.Duration) (stalls []Stall) {
 			stall.Cause = StallServersFail
 		case d.servers.failingSince != 0:
 			stall.Cause = StallServersSilent
-		case s.now-s.downlink.lastPieceAt < minDuration:
+		case s.now-s.downlink.lastPieceAt < minDuration || s.defersFallback(d) || s.awaitsRetry(d):
 			continue
 		case len(s.servers.requests) > 0:
 			stall.Cause = StallServersSilent

@@ -65,7 +65,7 @@ function renderStatus(status) {
   const summary = [["Generation", status.generation]];
   if ("peer_count" in status) summary.push(["Connected peers", formatCount(status.peer_count)]);
   if (sources.length > 0) {
-    summary.push(["Mirror bytes saved", formatBytes(status.bytes_from_peers)]);
+    summary.push(["Mirror bytes saved", formatBytes(status.bytes_from_peers + (status.bytes_saved_with_deltas ?? 0))]);
     summary.push(["Share from peers", formatShare(status.bytes_from_peers, sumValues(sources))]);
   }
   if (status.bytes_saved_with_deltas > 0) summary.push(["Saved with deltas", formatBytes(status.bytes_saved_with_deltas)]);
