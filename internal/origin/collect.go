@@ -3,12 +3,14 @@ package origin
 import (
 	"context"
 	"errors"
+	"os"
 	"runtime/debug"
 	"time"
 
 	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/catalog"
 )
 
 // handleRemoval restores a blob that the store dropped as corrupt, and releases a collected one at the replicas.
@@ -63,6 +65,9 @@ func (o *origin) collectGarbage(ctx context.Context) (hasGarbage bool, _ error) 
 	if err := o.deltaPlanner.SaveWithdrawnDeltas(); err != nil {
 		o.Logger.Warn("deltas of withdrawn files not recorded", "error", err)
 	}
+	if err := o.countPublishedGenerations(ctx); err != nil {
+		return true, errors.Join(saveErr, err)
+	}
 	// Without a second copy, a lost file must be found while the archive or a peer still has it.
 	result, err := o.collector.Collect(ctx, !o.replicas.HasCompleteReplica())
 	if err != nil {
@@ -72,4 +77,30 @@ func (o *origin) collectGarbage(ctx context.Context) (hasGarbage bool, _ error) 
 	// The publish may have imported lost files, and pruning forgets others.
 	err = o.restorer.RefreshLostFiles(ctx)
 	return result.HasAcquiredGarbage, errors.Join(saveErr, err)
+}
+
+// countPublishedGenerations lets a rebuilt or old catalog end the retention of the entries that have expired in the
+// generations that it has skipped. The caller holds generationLock.
+func (o *origin) countPublishedGenerations(ctx context.Context) error {
+	var generations []uint64
+	for _, published := range o.records.listPublishes() {
+		generations = append(generations, published.Generation)
+	}
+	return o.catalog.AddReleasedGenerations(ctx, generations)
+}
+
+// openCatalog replaces a catalog that lacks more of this origin's own publishes than the retention. Catching up would
+// retire its entries only now, although the store has already deleted their files.
+func (o *origin) openCatalog() (*catalog.Catalog, error) {
+	path, publishes := o.joinPath(catalogFileName), o.log.Content().Generations
+	opened, err := catalog.Open(path)
+	if err != nil || opened.Generation() == 0 || uint64(len(publishes)) <= o.RetainedGenerations ||
+		publishes[o.RetainedGenerations].Generation <= opened.Generation() {
+		return opened, err
+	}
+	o.Logger.Warn("rebuilding the catalog, which is older than the retention", "generation", opened.Generation())
+	if err := errors.Join(opened.Close(), os.Remove(path)); err != nil {
+		return nil, err
+	}
+	return catalog.Open(path)
 }

@@ -67,8 +67,7 @@ func (o *origin) hasLostIndexObject() bool {
 // confirmGeneration ensures that no earlier, failed publish replaces the catalog's generation,
 // that a tracker majority has its index intact, and that a majority of the copies has its files.
 func (p *publication) confirmGeneration(ctx context.Context) error {
-	head, _ := p.catalog.Head()
-	if err := p.waitForReplicas(ctx, head, nil); err != nil {
+	if err := p.waitForReplicas(ctx, p.catalog.Reader, nil); err != nil {
 		return err
 	}
 	recovery, err := p.proposer.RecoverAndFence(ctx)
@@ -97,7 +96,7 @@ func (p *publication) commitGeneration(ctx context.Context, changes *changeset.S
 	defer incoming.Abort()
 	head, _ := incoming.Head()
 	parent := p.catalog.Generation()
-	if err := p.waitForReplicas(ctx, head, changes.Entries); err != nil {
+	if err := p.waitForReplicas(ctx, incoming.Reader, changes.Entries); err != nil {
 		return err
 	}
 	p.startStage("committing on the trackers")
@@ -143,7 +142,7 @@ func (p *publication) buildGeneration(
 	}
 	incoming, err := p.catalog.Build(ctx, catalog.BuildRequest{
 		Generation: reservation.Generation, NextPieceNumber: reservation.NextPieceNumber, Time: headTime,
-		Entries: changes.Entries, RemovedPaths: changes.RemovedPaths, Fetch: p.openObject,
+		Entries: changes.Entries, RemovedPaths: changes.RemovedPaths, Fetch: p.openObject, LostParent: p.lostParent,
 		TrustsPreviousEpoch: isTrusted, IsPublished: published.HasEntry, IsStored: p.store.IsComplete,
 		Put: func(object index.Blob, _ []byte, content *io.SectionReader) error {
 			keyedBlobs = append(keyedBlobs, object)

@@ -21,14 +21,14 @@ const (
 // errVotersRestarted starts a publish again, with a synchronization.
 var errVotersRestarted = fmt.Errorf("%w, or a majority of the voters restarted during the publish", quorum.ErrConflict)
 
-// reserveNumbers returns numbers for a child of the catalog's generation that no head has, even if the origin and
+// reserveNumbers returns numbers for a child of the newest generation that no head has, even if the origin and
 // the voters have lost some heads. Every new head gets its numbers here. The caller has run synchronizeCatalog.
 func (p *publication) reserveNumbers(ctx context.Context, pieceCount uint64) (quorum.Reservation, error) {
 	if err := p.checkNumbersUnused(); err != nil {
 		return quorum.Reservation{}, err
 	}
 	clock := p.swarm.NewNumberClock(p.states.State().Certificate.Epoch)
-	parent, _ := p.catalog.Head()
+	parent := p.selectParent()
 	lastLost, coveredTime, err := p.computeLastLostNumbers(clock)
 	if err != nil {
 		return quorum.Reservation{}, err
@@ -73,7 +73,7 @@ func (p *publication) computeLastLostNumbers(
 	}
 	coveredTime = now.Add(-time.Since(*p.statistics.synchronizationTime.Load()))
 	lastLost = clock.ComputeNumbers(coveredTime)
-	parent, _ := p.catalog.Head()
+	parent := p.selectParent()
 	used := index.Numbers{Generation: parent.Generation, PieceNumber: parent.NextPieceNumber}
 	if clock.HasExpired(now) || clock.ComputeTime(used).Sub(now) > quorum.MaxClockError {
 		// Most clocks are wrong, or were at an earlier jump. One factor keeps both numbers in the same order.

@@ -180,8 +180,8 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 	if err := o.openFollower(); err != nil {
 		return err
 	}
-	o.catalog, err = catalog.Open(o.joinPath(catalogFileName))
-	if err != nil {
+	o.log = publishlog.Load(o.joinPath(publishLogFileName))
+	if o.catalog, err = o.openCatalog(); err != nil {
 		return err
 	}
 	defer o.catalog.Close()
@@ -207,7 +207,6 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 		return err
 	}
 	o.hashCache = dirscan.LoadHashCache(o.joinPath(hashCacheFileName))
-	o.log = publishlog.Load(o.joinPath(publishLogFileName))
 	o.migrateArchiveDirectory()
 	o.archive = o.newArchiveDirectory()
 	defer o.archive.Monitor.Close()
@@ -264,7 +263,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop, o.runRemovalLoop,
 		o.runCollectionLoop, o.restorer.Run, o.runScrubLoop, o.deltas.Run,
 		o.runDeltaPlanLoop, o.lateDeltas.Run, o.archive.RunRefreshLoop, o.replicas.Run, o.reporter.Run,
-		o.runFollower,
+		o.runInitialSync, o.runFollower,
 	}
 	group.Go(func() error { return o.runReleaseAttempts(ctx) })
 	for _, runLoop := range loops {

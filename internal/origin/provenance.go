@@ -49,6 +49,8 @@ func (o *origin) saveTrustedEpochs(state *index.SignedState, previousEpoch index
 		if previous.Last >= previousEpoch {
 			trusted.First = previous.First
 		}
+	} else if err := o.discardCopiedEntries(); err != nil {
+		return err
 	}
 	encoded, err := json.Marshal(trusted)
 	if err != nil {

@@ -97,6 +97,10 @@ type publication struct {
 	archiveState *index.SignedState
 	// omittedPaths holds a path for each withdrawn hash that the archive has.
 	omittedPaths map[index.Hash]string
+	// lostParent, unless nil, is the newest head, whose index the catalog could not load.
+	lostParent *index.Head
+	// lostPaths holds the retained files that no reachable server has.
+	lostPaths []string
 }
 
 func (o *origin) publishArchive(
@@ -111,7 +115,7 @@ func (o *origin) publishArchive(
 		err = o.checkArchiveDirectory(ctx, request.ArchiveDirectory)
 	}
 	if err == nil && request.Verify {
-		err = p.verifyBeforePublish(ctx)
+		err = o.verifyWithProgress(ctx, reportProgress)
 	}
 	if err == nil {
 		p.startStage("synchronizing with the trackers")
@@ -150,25 +154,38 @@ func (p *publication) runStages(ctx context.Context) error {
 	p.importer = p.newImporter(p.request.DryRun, onEarlyCommit)
 	defer p.releaseImports()
 	err := p.attemptPublish(ctx)
-	for attempt := 1; attempt < maxCommitAttempts; attempt++ {
+	for attempt, hasRetriedLoss := 1, false; attempt < maxCommitAttempts; attempt++ {
 		if err == nil && p.hasOmittedRestoredFile() {
 			p.source = nil
 		} else if p.isWithdrawalFailure(err) {
 			// The batch cannot commit a file that was withdrawn while it was acquired, even after an undo.
 			p.importer.Release()
 			p.source = nil
+		} else if errors.Is(err, store.ErrMissing) && p.source != nil && !hasRetriedLoss {
+			// The archive replaces what the store has lost.
+			p.importer.Release()
+			p.source, hasRetriedLoss = nil, true
 		} else if !errors.Is(err, quorum.ErrConflict) {
 			break
 		}
 		err = p.attemptPublish(ctx)
 	}
 	if err != nil {
+		if p.replicaCopy != nil {
+			p.replicaCopy.ReleaseContents(func(contentHash index.Hash) bool {
+				return !p.collector.IsUnpublished(contentHash)
+			})
+		}
 		return err
 	}
 	head, _ := p.catalog.Head()
 	p.result.Generation, p.result.NextPieceNumber = head.Generation, head.NextPieceNumber
 	if p.request.DryRun {
 		return nil
+	}
+	if p.lostParent != nil {
+		p.addWarning("no reachable node has the index of generation %d, so the servers no longer have the files that "+
+			"only it lists", p.lostParent.Generation)
 	}
 	p.explainDeltas(&changeset.Set{})
 	defer notify.SendSignal(p.collectionRequests)
@@ -182,7 +199,7 @@ func (p *publication) runStages(ctx context.Context) error {
 		return fmt.Errorf("generation %d is published, but mirrors cannot serve it until a repeated publish "+
 			"succeeds: %w", head.Generation, err)
 	}
-	return nil
+	return p.checkCommittedFiles(ctx)
 }
 
 // isWithdrawalFailure reports whether a withdrawal may have deleted content that the last attempt needed.
@@ -196,6 +213,9 @@ func (p *publication) isWithdrawalFailure(err error) bool {
 func (p *publication) attemptPublish(ctx context.Context) error {
 	p.rosterSequence = p.states.Roster().Sequence
 	recovery, err := p.synchronizeCatalog(ctx)
+	if p.lostParent = nil; errors.Is(err, errIndexLost) {
+		err, recovery.IsReplicated = p.acceptLostIndex(ctx, recovery.State.Head.Head), false
+	}
 	if err != nil {
 		return err
 	}

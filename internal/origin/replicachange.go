@@ -66,8 +66,11 @@ func (o *origin) changeReplicas(
 	ctx context.Context, change ReplicaChange, reportProgress control.ProgressFunc,
 ) (result RosterResult, _ error) {
 	synchronize := func() error {
-		_, err := o.synchronizeCatalog(ctx)
-		return err
+		// No publish continues without an index until the lost replicas are removed.
+		if _, err := o.synchronizeCatalog(ctx); !errors.Is(err, errIndexLost) {
+			return err
+		}
+		return nil
 	}
 	if err := o.withPublishLock(ctx, synchronize); err != nil {
 		return result, fmt.Errorf("a change of the replicas needs a majority of the trackers: %w", err)
@@ -79,8 +82,13 @@ func (o *origin) changeReplicas(
 	if err != nil {
 		return result, err
 	}
+	warnings, err := o.verifyRemainingCopies(ctx, planned.Replicas, reportProgress)
+	if err != nil {
+		return result, err
+	}
 	// A replica that is removed may have the only copy of a file, and one that is added needs the record.
-	err = errors.Join(o.restorer.RestoreFromReplicas(ctx),
+	reportProgress(control.Progress{Stage: "fetching the files that only replicas have"})
+	err = errors.Join(o.replicas.RestoreOrigin(ctx),
 		o.records.updatePublishedEntries(o.catalog, mirrormetadata.Change{}))
 	if err != nil {
 		return result, err
@@ -101,12 +109,41 @@ func (o *origin) changeReplicas(
 	if err != nil {
 		return result, err
 	}
+	result.Warnings = append(result.Warnings, warnings...)
 	if lostCount := o.restorer.LostFiles().Count; lostCount > 0 {
 		result.Warnings = append(result.Warnings, fmt.Sprintf("the origin lacks %d files that no replica has sent; "+
 			"keep the state directory of a removed replica, and see 'pkgswarm status'", lostCount))
 	}
 	o.deliverRoster(ctx, &result)
 	return result, nil
+}
+
+// verifyRemainingCopies makes the origin and the remaining replicas hash their files if planned drops a replica.
+// It returns a warning for each replica that is not verified.
+func (o *origin) verifyRemainingCopies(
+	ctx context.Context, planned []index.Replica, reportProgress control.ProgressFunc,
+) (warnings []string, _ error) {
+	listed := o.states.Roster().Replicas
+	remaining := slices.DeleteFunc(slices.Clone(listed), func(replica index.Replica) bool {
+		return !slices.ContainsFunc(planned, func(kept index.Replica) bool {
+			return kept.Address == replica.Address && kept.PublicKey == replica.PublicKey
+		})
+	})
+	if len(remaining) == len(listed) {
+		return nil, nil
+	}
+	if err := o.verifyWithProgress(ctx, reportProgress); err != nil {
+		return nil, fmt.Errorf("verify the origin's files before a replica is removed: %w", err)
+	}
+	for _, failure := range o.replicas.VerifyReplicas(ctx, remaining, func(completedBytes, totalBytes int64) {
+		reportProgress(control.Progress{
+			Stage: "verifying the replicas' files", Completed: completedBytes, Total: totalBytes,
+			Unit: control.UnitBytes,
+		})
+	}) {
+		warnings = append(warnings, fmt.Sprintf("a remaining copy is not verified: %v", failure))
+	}
+	return warnings, context.Cause(ctx)
 }
 
 // releaseReplicas signs and distributes change, if that still results in the replicas that were checked.

@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"sync"
 
 	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/account"
 	"pkgswarm/internal/origin/mirrormetadata"
 	"pkgswarm/internal/origin/publishlog"
 	"pkgswarm/internal/replication"
@@ -22,12 +26,16 @@ const (
 	copiedLogFileName = "copied-publish-log.json"
 	// publishedEntriesFileName has the format of [mirrormetadata.PublishedEntriesPath].
 	publishedEntriesFileName = "published-entries"
+	// copiedEntriesFileName exists if that file has entries from a replica, which a thief of the signing key may have
+	// written. It holds the newest generation at their last copy, in decimal.
+	copiedEntriesFileName = "published-entries.copied"
 )
 
 // replicaRecords reads and merges the records of which each replica has a copy. It is safe for concurrent use.
 type replicaRecords struct {
 	directory *stateDirectory
 	log       *publishlog.Log
+	account   *account.Account
 	// mutex serializes the updates of the two files.
 	mutex        sync.Mutex
 	entryEncoder mirrormetadata.EntryEncoder
@@ -38,14 +46,23 @@ func (r *replicaRecords) ReadRecord(name replication.RecordName) ([]byte, error)
 	if name == replication.PublishedEntries {
 		return r.readFile(publishedEntriesFileName)
 	}
+	if name == replication.Account {
+		return r.account.EncodeCopy()
+	}
 	if generations := r.listPublishes(); len(generations) > 0 {
 		return json.Marshal(generations)
 	}
 	return nil, nil
 }
 
-// MergeRecord implements [replication.Source]. It ignores a damaged log.
+// MergeRecord implements [replication.Source]. It ignores a damaged log or account, which the origin's then replaces.
 func (r *replicaRecords) MergeRecord(name replication.RecordName, content []byte) error {
+	if name == replication.Account {
+		if r.account.MergeCopy(content) == nil {
+			_ = r.account.Save() // The reporter repeats a failed save, and reports it.
+		}
+		return nil
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if name == replication.PublishedEntries {
@@ -73,12 +90,37 @@ func (r *replicaRecords) mergePublishedEntries(content []byte) error {
 	if err != nil {
 		return err
 	}
+	generation := fmt.Append(nil, r.directory.states.StateVersion().Generation)
+	if err := durable.WriteFile(r.directory.joinPath(copiedEntriesFileName), generation, 0o600); err != nil {
+		return err
+	}
 	maps.Copy(published, mirrormetadata.DecodePublishedEntries(content))
 	var digests []byte
 	for digest := range published {
 		digests = append(digests, digest[:]...)
 	}
 	return durable.WriteFile(r.directory.joinPath(publishedEntriesFileName), digests, 0o600)
+}
+
+// confirmCopiedEntries trusts the entries from the replicas if they were copied before backup, which precedes a theft.
+func (d *stateDirectory) confirmCopiedEntries(backup *index.SignedState) error {
+	encoded, _ := os.ReadFile(d.joinPath(copiedEntriesFileName)) // Without a generation, they stay unconfirmed.
+	if generation, err := strconv.ParseUint(string(encoded), 10, 64); err == nil &&
+		generation < backup.Version().Generation {
+		return os.Remove(d.joinPath(copiedEntriesFileName))
+	}
+	return nil
+}
+
+// discardCopiedEntries deletes the published entries if they include unconfirmed ones from a replica.
+func (d *stateDirectory) discardCopiedEntries() error {
+	if _, err := os.Lstat(d.joinPath(copiedEntriesFileName)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err := durable.WriteFile(d.joinPath(publishedEntriesFileName), nil, 0o600); err != nil {
+		return err
+	}
+	return os.Remove(d.joinPath(copiedEntriesFileName))
 }
 
 // listPublishes returns the recent publishes of this origin and of its predecessors, newest first.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/index/indextest"
 	"pkgswarm/internal/origin/publishlog"
 	"pkgswarm/internal/replication"
 	"pkgswarm/internal/testing/testcheck"
@@ -14,7 +15,7 @@ import (
 
 func newTestRecords(t *testing.T) *replicaRecords {
 	t.Helper()
-	directory := &stateDirectory{path: t.TempDir()}
+	directory := &stateDirectory{path: t.TempDir(), states: index.NewStateHolder(indextest.NewSwarm(t).Swarm)}
 	return &replicaRecords{directory: directory, log: publishlog.Load(directory.joinPath(publishLogFileName))}
 }
 
@@ -44,5 +45,22 @@ func TestOnlyAnOriginThatNeverPublishedTakesPublishedEntriesFromAReplica(t *test
 	testcheck.RequireNoError(t, records.MergeRecord(replication.PublishedEntries, forged[:]))
 	if actual, err := records.ReadRecord(replication.PublishedEntries); !bytes.Equal(actual, published[:]) {
 		t.Errorf("expected only the digest %s, actual %x, error %v", published, actual, err)
+	}
+}
+
+func TestRecoveryFromATheftTrustsCopiedEntriesOnlyIfTheyPrecedeTheBackup(t *testing.T) {
+	swarm := indextest.NewSwarm(t)
+	for backupGeneration, isTrusted := range map[uint64]bool{4: false, 5: false, 6: true} {
+		records, copied := newTestRecords(t), index.Hash{1}
+		records.directory.states = index.NewStateHolder(swarm.Swarm)
+		testcheck.RequireNoError(t, records.directory.states.Merge(swarm.NewState(&index.Head{Generation: 5})))
+		testcheck.RequireNoError(t, records.MergeRecord(replication.PublishedEntries, copied[:]))
+		backup := swarm.NewState(&index.Head{Generation: backupGeneration})
+		testcheck.RequireNoError(t, records.directory.confirmCopiedEntries(backup))
+		testcheck.RequireNoError(t, records.directory.discardCopiedEntries())
+		if published, err := records.readPublishedEntries(); err != nil || published[copied] != isTrusted {
+			t.Errorf("copy at generation 5, backup at %d: expected trust %v, actual %v, error %v",
+				backupGeneration, isTrusted, published[copied], err)
+		}
 	}
 }

@@ -3,14 +3,17 @@ package origin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/replication"
 	"pkgswarm/internal/storage/catalog"
+	"pkgswarm/internal/storage/store"
 )
 
 // replicationSource is the origin as a [replication.Source].
@@ -34,6 +37,13 @@ func (o *origin) openReplicaSet() (err error) {
 	return err
 }
 
+// runInitialSync spares the first publish most of its wait for the state directory's sync.
+func (o *origin) runInitialSync(ctx context.Context) {
+	if err := o.initialSync.Sync(ctx); err != nil && ctx.Err() == nil {
+		o.Logger.Warn("cannot sync the state directory; a publish tries again", "error", err)
+	}
+}
+
 func readCatalogVersion(view catalog.Reader) replication.CatalogVersion {
 	return replication.CatalogVersion{Generation: view.Generation(), LacksRetired: view.LacksRetired()}
 }
@@ -44,6 +54,29 @@ func (s replicationSource) ReadCatalogVersion() replication.CatalogVersion {
 
 func (s replicationSource) ReceiveState(encodedState []byte) error {
 	return s.origin.receiveState(encodedState)
+}
+
+func (s replicationSource) FindMissing(ctx context.Context) ([]index.Location, error) {
+	if err := s.origin.initialSync.Sync(ctx); err != nil {
+		return nil, fmt.Errorf("sync the state directory: %w", err)
+	}
+	return s.origin.restorer.FindMissing(ctx)
+}
+
+func (s replicationSource) ListKnownMissing() map[index.Hash]bool {
+	return s.origin.restorer.ListKnownMissing()
+}
+
+func (s replicationSource) RestoreMissing(ctx context.Context, missing []index.Location) error {
+	return s.origin.restorer.RestoreFromReplicas(ctx, missing)
+}
+
+// MergeRecord starts a collection after a log, whose generations may end the retention of files.
+func (s replicationSource) MergeRecord(name replication.RecordName, content []byte) error {
+	if name == replication.PublishLog {
+		defer notify.SendSignal(s.origin.collectionRequests)
+	}
+	return s.replicaRecords.MergeRecord(name, content)
 }
 
 // ReadManifest lists what a restore would fetch, and the objects of the superseded heads.
@@ -108,9 +141,10 @@ func (p *publication) withReplicaCopy(ctx context.Context, run func(context.Cont
 	return err
 }
 
-// waitForReplicas returns nil once a majority of the origin and the replicas has the generation of head. entries are
-// those that head adds to the catalog's generation.
-func (p *publication) waitForReplicas(ctx context.Context, head index.Head, entries []index.Entry) error {
+// waitForReplicas returns nil once a majority of the origin and the replicas has the generation of view. entries are
+// those that it adds to the catalog's generation.
+func (p *publication) waitForReplicas(ctx context.Context, view catalog.Reader, entries []index.Entry) error {
+	head, _ := view.Head()
 	change := replication.Change{
 		Parent: p.catalog.Generation(), Generation: head.Generation, Blobs: listBlobs(head.Objects()),
 	}
@@ -126,13 +160,55 @@ func (p *publication) waitForReplicas(ctx context.Context, head index.Head, entr
 	for _, entry := range entries {
 		change.Blobs = append(change.Blobs, entry.Blob)
 	}
-	return p.replicaCopy.WaitForMajority(ctx, change, newCopyProgress(p.reportProgress))
+	if err := p.replicaCopy.WaitForMajority(ctx, change, newCopyProgress(p.reportProgress)); err != nil {
+		return err
+	}
+	return p.checkUnavailable(view)
+}
+
+// checkUnavailable fails if no reachable server has a live file of view, and sets p.lostPaths to the retained ones.
+func (p *publication) checkUnavailable(view catalog.Reader) error {
+	p.lostPaths = nil
+	lastExpired := view.FindLastExpiredGeneration(p.RetainedGenerations)
+	for _, location := range p.replicaCopy.Unavailable {
+		record, isFile, err := view.LookupHash(location.SHA256)
+		switch {
+		case err != nil:
+			return err
+		case !isFile || deltapath.IsDelta(record.Path) || record.Revoked || p.store.IsComplete(record.SHA256):
+		case !record.Retired:
+			return fmt.Errorf("no server has %s: %w", record.Path, store.ErrMissing)
+		case record.RetiredGeneration > lastExpired:
+			p.lostPaths = append(p.lostPaths, record.Path)
+		}
+	}
+	return nil
+}
+
+// checkCommittedFiles finds a loss of the new files during the commit, and reports p.lostPaths.
+func (p *publication) checkCommittedFiles(ctx context.Context) error {
+	if len(p.lostPaths) > 0 {
+		p.addWarning("no reachable server has %d retained files yet, including %s; see 'pkgswarm status'",
+			len(p.lostPaths), p.lostPaths[0])
+	}
+	return parallel.ForEach(ctx, p.committedChange.Entries, func(_ context.Context, entry index.Entry) error {
+		if p.store.IsComplete(entry.SHA256) || p.store.IsWithdrawn(entry.SHA256) || deltapath.IsDelta(entry.Path) {
+			return nil
+		}
+		notify.SendSignal(p.restoreRequests)
+		return fmt.Errorf("generation %d is published, but the origin has lost %s; publish again",
+			p.committedChange.Generation, entry.Path)
+	})
 }
 
 // newCopyProgress reports the replica with which the copies would reach a majority.
 func newCopyProgress(reportProgress control.ProgressFunc) func(replication.Status) {
 	var totalBytes int64
 	return func(status replication.Status) {
+		if status.IsOriginIncomplete {
+			reportProgress(control.Progress{Stage: "fetching the files that only replicas have"})
+			return
+		}
 		var remaining []int64
 		for _, replica := range status.Replicas {
 			if !replica.IsComplete && replica.Error == "" {

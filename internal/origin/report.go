@@ -13,6 +13,7 @@ func (o *origin) createReporter(swarmAccount *account.Account) error {
 	if err != nil {
 		return err
 	}
+	o.records.account = swarmAccount
 	o.reporter = report.New(report.Config{
 		Account: swarmAccount, Swarm: o.swarm, States: o.states, Catalog: o.catalog.Reader, Identity: identity,
 		ListPublishes: o.records.listPublishes, Logger: o.Logger,

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
@@ -58,7 +59,9 @@ func RotateKey(ctx context.Context, config RotateConfig) (*index.SignedState, er
 	}
 	recordPath, recordErr := resolveLastRotationPath(config.RootKeyPath)
 	if recordErr == nil {
-		sources.LastIssued = directory.readStateAt(recordPath)
+		if sources.LastIssued, err = directory.readLastRotation(recordPath); err != nil {
+			return nil, err
+		}
 		sources.IsLastIssuedSeparate = !directory.containsPath(recordPath)
 	}
 	if sources.Conflict, err = rotation.LoadConflict(directory.joinPath(rotationConflictFileName)); err != nil {
@@ -80,6 +83,11 @@ func RotateKey(ctx context.Context, config RotateConfig) (*index.SignedState, er
 	notify.WaitForDelay(ctx, min(time.Until(time.Unix(int64(template.Serial), 0).Add(time.Second)), time.Second))
 	if err := ctx.Err(); err != nil {
 		return nil, err
+	}
+	if config.Offline && config.Stolen {
+		if err := directory.confirmCopiedEntries(sources.Stored); err != nil {
+			return nil, err
+		}
 	}
 	state, err := installSigningKey(config.StateDirectory, directory.swarm, rootKey, template, roster)
 	if err != nil {
@@ -129,13 +137,27 @@ func (d *stateDirectory) fetchPublicState(ctx context.Context, logger *slog.Logg
 
 // readState returns nil if the file is missing or invalid.
 func (d *stateDirectory) readState(fileName string) *index.SignedState {
-	return d.readStateAt(d.joinPath(fileName))
-}
-
-func (d *stateDirectory) readStateAt(path string) *index.SignedState {
-	encoded, _ := os.ReadFile(path)
+	encoded, _ := os.ReadFile(d.joinPath(fileName))
 	state, _ := d.swarm.VerifyState(encoded)
 	return state
+}
+
+// readLastRotation returns nil if path has no record of this swarm. It fails for a damaged or unreadable one, below
+// which a rotation could otherwise continue.
+func (d *stateDirectory) readLastRotation(path string) (state *index.SignedState, _ error) {
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.EISDIR) ||
+		err == nil && d.swarm.IsForeignState(encoded, d.states.State()) {
+		return nil, nil
+	}
+	if err == nil {
+		state, err = d.swarm.VerifyState(encoded)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the record of the last rotation, %s: %w; replace it with another copy "+
+			"or with the newest file 'state' of any node, or delete it if neither exists", path, err)
+	}
+	return state, nil
 }
 
 // readDamagedEpoch returns zero if the file is missing or invalid.

@@ -37,11 +37,11 @@ func (o *origin) verifyStore(ctx context.Context, onProgress func(store.VerifyRe
 	return err
 }
 
-// verifyBeforePublish makes a publish import the files whose stored copies are corrupt.
-func (p *publication) verifyBeforePublish(ctx context.Context) error {
-	usedBytes := p.store.UsedBytes()
-	return p.verifyStore(ctx, func(progress store.VerifyResult) {
-		p.reportProgress(control.Progress{
+// verifyWithProgress is verifyStore for a command.
+func (o *origin) verifyWithProgress(ctx context.Context, reportProgress control.ProgressFunc) error {
+	usedBytes := o.store.UsedBytes()
+	return o.verifyStore(ctx, func(progress store.VerifyResult) {
+		reportProgress(control.Progress{
 			Stage: "verifying stored files", Completed: progress.CheckedBytes, Total: usedBytes,
 			Unit: control.UnitBytes,
 		})

@@ -21,10 +21,13 @@ type stateDirectory struct {
 	states *index.StateHolder
 	// identity is ephemeral.
 	identity *transport.Identity
+	// initialSync must succeed before the origin counts as a copy.
+	initialSync *durable.InitialSync
 }
 
 func openStateDirectory(path string) (directory *stateDirectory, err error) {
 	directory = &stateDirectory{path: path}
+	directory.initialSync = durable.NewInitialSync(path, directory.joinPath(storeDirectoryName))
 	directory.swarm, err = index.LoadSwarm(directory.joinPath(SwarmFileName))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%w: copy the swarm's file there, or create a swarm with 'pkgswarm init'", err)

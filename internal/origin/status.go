@@ -55,7 +55,8 @@ type statistics struct {
 	deltaSavedBytes     atomic.Int64
 }
 
-func (o *origin) buildStatus(context.Context, control.Empty, control.ProgressFunc) (Status, error) {
+func (o *origin) buildStatus(ctx context.Context, _ control.Empty, _ control.ProgressFunc) (Status, error) {
+	copies := o.replicas.CheckStatus(ctx)
 	head, _ := o.catalog.Head()
 	roster, exchangeStats := o.states.Roster(), o.exchange.Stats()
 	return Status{
@@ -76,7 +77,7 @@ func (o *origin) buildStatus(context.Context, control.Empty, control.ProgressFun
 		PendingDeltaCount:     max(o.deltas.CountPending(), o.lateDeltas.CountPending()),
 		Restoring:             o.restorer.IsRestoring(),
 		LostFiles:             o.restorer.LostFiles(),
-		Status:                o.replicas.ReadStatus(),
+		Status:                copies,
 		Report:                o.reporter.ReadMetrics(),
 		Upstream:              o.follower.ReadStatus(),
 	}, nil

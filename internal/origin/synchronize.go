@@ -222,7 +222,7 @@ func (o *origin) recoverIndex(ctx context.Context, recovery quorum.Recovery) err
 		err = incoming.Commit()
 	}
 	if errors.Is(err, store.ErrMissing) && !recovery.IsReplicated || errors.Is(err, quorum.ErrObjectLost) {
-		err = o.requireNewEpoch(fmt.Errorf("%w; if no mirror or peer that has it will return", err))
+		err = fmt.Errorf("%w: %w", err, errIndexLost)
 	}
 	if err != nil {
 		return fmt.Errorf("recover the index of generation %d: %w", head.Generation, err)

@@ -106,6 +106,10 @@ func OpenVoter(config VoterConfig) (*Voter, error) {
 	if err := durable.MkdirAll(v.objects.path, directoryMode); err != nil {
 		return nil, err
 	}
+	// A vote relies on the stored objects, which may just have been copied from a backup.
+	if err := durable.NewInitialSync(config.Directory, v.objects.path).Sync(context.Background()); err != nil {
+		return nil, err
+	}
 	if err := v.loadVotes(); err != nil {
 		return nil, err
 	}

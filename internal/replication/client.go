@@ -14,12 +14,16 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/storage/store"
 )
+
+// minVerificationRate is the rate, in bytes per second, below which a replica's disk counts as hung.
+const minVerificationRate = 1 << 20
 
 // errForbidden reports a replica whose newest certificate does not name the origin's key.
 var errForbidden = errors.New("request refused")
@@ -124,6 +128,15 @@ func (c client) sendList(
 	}
 	err = json.Unmarshal(response, &missing)
 	return missing, err
+}
+
+// verifyFiles returns nil once the replica has hashed those of blobs that it has.
+func (c client) verifyFiles(ctx context.Context, blobs []index.Blob) error {
+	timeout := stallTimeout + time.Duration(sumSizes(blobs)/minVerificationRate)*time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := c.sendRequest(ctx, verifyPath, nil, bytes.NewReader(encodeBlobs(blobs)))
+	return err
 }
 
 // sendFiles returns nil once the replica durably has each of blobs that source has.

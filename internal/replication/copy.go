@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/store"
 )
@@ -35,7 +37,6 @@ type Change struct {
 }
 
 // Copy is the replication of one publish. Its methods must not be called concurrently, except AddContents.
-// Without replicas, each returns at once.
 type Copy struct {
 	set       *Set
 	startTime time.Time
@@ -43,6 +44,13 @@ type Copy struct {
 	stopWatch func()
 	cancel    context.CancelCauseFunc
 	change    *Change
+	// sweepSerial precedes that of the check of [Copy.WaitForMajority].
+	sweepSerial uint64
+	// pinnedHashes is the set of contents that the publish may have pinned.
+	pinnedHashes sync.Map
+	// Unavailable holds the live and retained contents of the parent that no reachable server had during
+	// [Copy.WaitForMajority].
+	Unavailable []index.Location
 }
 
 // StartCopy begins a publish, which must call [Copy.End]. Until [Copy.WaitForMajority], the returned context is
@@ -69,15 +77,42 @@ func (s *Set) StartCopy(ctx context.Context) (context.Context, *Copy) {
 }
 
 // AddContents starts the copy of stored content that the publish will probably need.
-func (c *Copy) AddContents(hashes ...index.Hash) { c.set.queueContents(hashes) }
+func (c *Copy) AddContents(hashes ...index.Hash) {
+	c.recordPins(hashes)
+	c.set.queueContents(hashes)
+}
+
+func (c *Copy) recordPins(hashes []index.Hash) {
+	if len(c.set.config.States.Roster().Replicas) > 0 {
+		for _, contentHash := range hashes {
+			c.pinnedHashes.Store(contentHash, nil)
+		}
+	}
+}
+
+// ReleaseContents lets the replicas delete those contents of a failed publish that do not satisfy isNeeded. The
+// origin's collection would release them only after the copies in progress, and so possibly after the next publish.
+// No other publish may run.
+func (c *Copy) ReleaseContents(isNeeded func(index.Hash) bool) {
+	c.discardUncommittedChange()
+	for key := range c.pinnedHashes.Range {
+		if contentHash := key.(index.Hash); !isNeeded(contentHash) {
+			c.set.ReleaseContent(contentHash)
+		}
+	}
+}
 
 // CopyContents copies stored content that belongs to no generation yet, and returns nil once a majority of the origin
 // and the replicas has it. The manifest must list it from now on. The copy continues after ctx ends.
 func (s *Set) CopyContents(ctx context.Context, hashes []index.Hash) error {
 	s.queueContents(hashes)
-	listReplicas := func() []index.Replica { return s.config.States.Roster().Replicas }
-	return s.waitForMajority(ctx, listReplicas, time.Now(), s.config.Source.ReadCatalogVersion, func(Status) {})
+	return s.waitForMajority(ctx, majorityWait{
+		listReplicas: s.listRosterReplicas, readVersion: s.config.Source.ReadCatalogVersion, startTime: time.Now(),
+		onProgress: func(Status) {}, serial: s.requestCheck(),
+	})
 }
+
+func (s *Set) listRosterReplicas() []index.Replica { return s.config.States.Roster().Replicas }
 
 func (s *Set) queueContents(hashes []index.Hash) {
 	s.updateMembers(func(member *member) {
@@ -87,34 +122,36 @@ func (s *Set) queueContents(hashes []index.Hash) {
 	})
 }
 
-// WaitForMajority returns nil once a majority of the origin and the replicas durably has change, and every live and
-// retained file of its parent. The replicas then keep change until a generation at least as high is committed.
+// WaitForMajority returns nil once a majority of the origin and the replicas has checked that it durably has change,
+// and every live and retained file of its parent except [Copy.Unavailable]. The replicas then keep change until a
+// generation at least as high is committed.
 // If the origin lacks or loses a blob of change, the error wraps [store.ErrMissing].
-func (c *Copy) WaitForMajority(ctx context.Context, change Change, onProgress func(Status)) error {
+func (c *Copy) WaitForMajority(ctx context.Context, change Change, onProgress func(Status)) (err error) {
 	s := c.set
 	c.stopWatch()
 	c.discardUncommittedChange()
-	if len(s.config.States.Roster().Replicas) == 0 {
-		return nil
-	}
-	version := s.config.Source.ReadCatalogVersion()
-	if version.Generation = change.Generation; change.Generation != change.Parent {
+	c.recordPins(listHashes(change.Blobs))
+	version, hasReplicas := s.config.Source.ReadCatalogVersion(), len(s.listRosterReplicas()) > 0
+	s.mutex.Lock()
+	if version.Generation = change.Generation; change.Generation != change.Parent && hasReplicas {
 		c.change = &change
-		s.mutex.Lock()
 		s.recentChanges = append(s.recentChanges[max(0, len(s.recentChanges)-maxRecentChangeCount):], c.change)
-		s.mutex.Unlock()
 	}
-	listReplicas := func() []index.Replica { return s.config.States.Roster().Replicas }
-	if err := s.waitForMajority(ctx, listReplicas, c.startTime, func() CatalogVersion { return version },
-		onProgress); err != nil {
+	c.sweepSerial = s.sweepSerial
+	s.mutex.Unlock()
+	c.Unavailable, err = s.waitForCheckedMajority(ctx, majorityWait{
+		listReplicas: s.listRosterReplicas, readVersion: func() CatalogVersion { return version },
+		startTime: c.startTime, onProgress: onProgress,
+	})
+	if err != nil {
 		return err
 	}
-	for _, blob := range change.Blobs {
+	return parallel.ForEach(ctx, change.Blobs, func(_ context.Context, blob index.Blob) error {
 		if !s.config.Store.IsComplete(blob.SHA256) && !s.config.Store.IsWithdrawn(blob.SHA256) {
-			return fmt.Errorf("copy file %s to the replicas: %w", blob.SHA256, store.ErrMissing)
+			return fmt.Errorf("the origin has lost file %s: %w", blob.SHA256, store.ErrMissing)
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // SaveRecords copies the committed head and the origin's records to the replicas. It returns the copies of the
@@ -140,12 +177,13 @@ func (c *Copy) SaveRecords(ctx context.Context) (Status, error) {
 		})
 		return status.CopyCount >= status.RequiredCopyCount
 	}
+	isSwept := func(member *member) bool { return member.sweptSerial > c.sweepSerial }
 	if !s.changes.WaitWithTimeout(ctx, recordTimeout, hasMajority) {
-		return s.ReadStatus(), fmt.Errorf("the publish history is not yet on a majority of the origin and its "+
+		return s.countCopies(isSwept), fmt.Errorf("the publish history is not yet on a majority of the origin and its "+
 			"replicas: %s", formatReplicas(status))
 	}
 	s.changes.WaitWithTimeout(ctx, minorityTimeout, func() bool { return hasMajority() && !isMinorityAnswering })
-	return s.ReadStatus(), nil
+	return s.countCopies(isSwept), nil
 }
 
 // End finishes the publish, whatever its outcome. Slow replicas still get a committed generation.
@@ -187,8 +225,11 @@ func (s *Set) WithMajority(
 		notify.SendSignal(s.membershipRequests)
 	}()
 	wait := func() error {
-		return s.waitForMajority(ctx, func() []index.Replica { return replicas }, time.Now(),
-			s.config.Source.ReadCatalogVersion, onProgress)
+		_, err := s.waitForCheckedMajority(ctx, majorityWait{
+			listReplicas: func() []index.Replica { return replicas }, readVersion: s.config.Source.ReadCatalogVersion,
+			startTime: time.Now(), onProgress: onProgress,
+		})
+		return err
 	}
 	if err := wait(); err != nil {
 		return err
@@ -197,27 +238,40 @@ func (s *Set) WithMajority(
 }
 
 // requestCheck makes every member contact its replica now, and returns the serial of that check.
-func (s *Set) requestCheck() uint64 {
+func (s *Set) requestCheck() uint64 { return s.advanceCheckSerial(false) }
+
+// requestSweep is requestCheck for a check of every pinned file.
+func (s *Set) requestSweep() uint64 { return s.advanceCheckSerial(true) }
+
+func (s *Set) advanceCheckSerial(needsSweep bool) uint64 {
 	s.mutex.Lock()
-	s.checkSerial++
+	if s.checkSerial++; needsSweep {
+		s.sweepSerial = s.checkSerial
+	}
 	serial := s.checkSerial
 	s.mutex.Unlock()
 	s.updateMembers(func(member *member) { notify.SendSignal(member.heartbeatRequests) })
 	return serial
 }
 
-// waitForMajority counts only the replicas that were found complete after the call.
-func (s *Set) waitForMajority(
-	ctx context.Context, listReplicas func() []index.Replica, startTime time.Time, readVersion func() CatalogVersion,
-	onProgress func(Status),
-) error {
-	serial := s.requestCheck()
+// majorityWait describes the copies that a caller waits for.
+type majorityWait struct {
+	listReplicas func() []index.Replica
+	readVersion  func() CatalogVersion
+	// serial is that of the check which a replica must have passed.
+	serial     uint64
+	startTime  time.Time
+	onProgress func(Status)
+}
+
+// waitForMajority counts the origin, and the replicas that lack nothing that it has.
+func (s *Set) waitForMajority(ctx context.Context, wait majorityWait) error {
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
 	for {
-		changed, version := s.changes.Changed(), readVersion()
-		status, err := s.checkMajority(listReplicas(), startTime, func(member *member) bool {
-			return member.checkedSerial >= serial && member.isComplete(version)
+		changed, version := s.changes.Changed(), wait.readVersion()
+		status, err := s.checkMajority(wait.listReplicas(), wait.startTime, func(member *member) bool {
+			return member.isChecked(wait.serial, version)
 		})
 		if err != nil || status.CopyCount >= status.RequiredCopyCount {
 			return err
@@ -227,7 +281,7 @@ func (s *Set) waitForMajority(
 			return context.Cause(ctx)
 		case <-changed:
 		case <-ticker.C:
-			onProgress(status)
+			wait.onProgress(status)
 		}
 	}
 }

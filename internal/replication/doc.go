@@ -7,6 +7,6 @@
 // undecided publish.
 //
 // After a start of either process, the origin pins all live and retained content once. From then on it pins only the
-// change of each generation, and the replica reports its losses. A replica is complete for a generation if it has that
-// generation's pins and lacks no pinned content that the origin has.
+// change of each generation, and the replica checks the file of each pin. A server is complete for a generation if it
+// lacks no live or retained content that a reachable server has.
 package replication

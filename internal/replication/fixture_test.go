@@ -121,6 +121,9 @@ type testOrigin struct {
 	manifest      Manifest
 	manifestCount int
 	records       map[RecordName][]byte
+	missingHashes map[index.Hash]bool
+	// restoreBlob stands for the download from a replica.
+	restoreBlob func(index.Blob)
 }
 
 // startTestOrigin returns an origin at generation 1, which has no file.
@@ -130,7 +133,8 @@ func startTestOrigin(t *testing.T, swarm *indextest.Swarm, majorityTimeout time.
 	testcheck.RequireNoError(t, err)
 	o := &testOrigin{
 		t: t, store: contents, states: index.NewStateHolder(swarm.Swarm), records: map[RecordName][]byte{},
-		manifest: Manifest{CatalogVersion: CatalogVersion{Generation: 1}, IsExhaustive: true},
+		manifest:    Manifest{CatalogVersion: CatalogVersion{Generation: 1}, IsExhaustive: true},
+		restoreBlob: func(index.Blob) {},
 	}
 	testcheck.RequireNoError(t, o.states.Merge(swarm.NewState(nil)))
 	o.Set, err = NewSet(Config{
@@ -165,6 +169,34 @@ func (o *testOrigin) ReadManifest(context.Context) (Manifest, error) {
 	defer o.mutex.Unlock()
 	o.manifestCount++
 	return o.manifest, nil
+}
+
+func (o *testOrigin) FindMissing(context.Context) (missing []index.Location, _ error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.missingHashes = map[index.Hash]bool{}
+	for _, blob := range o.manifest.Blobs {
+		if !o.store.IsComplete(blob.SHA256) {
+			missing, o.missingHashes[blob.SHA256] = append(missing, index.LocateObject(blob, 0)), true
+		}
+	}
+	return missing, nil
+}
+
+func (o *testOrigin) ListKnownMissing() map[index.Hash]bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.missingHashes
+}
+
+func (o *testOrigin) RestoreMissing(_ context.Context, missing []index.Location) error {
+	o.mutex.Lock()
+	restoreBlob := o.restoreBlob
+	o.mutex.Unlock()
+	for _, location := range missing {
+		restoreBlob(location.Blob)
+	}
+	return nil
 }
 
 func (o *testOrigin) ReadRecord(name RecordName) ([]byte, error) {

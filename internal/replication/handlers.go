@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -56,6 +57,11 @@ func (r *Receiver) pinBlobs(request request) ([]byte, error) {
 	if err := r.applyPins(request, generation, blobs); err != nil {
 		return nil, err
 	}
+	if request.query.Has(sweepParameter) {
+		if err := r.inventory.sweepAllPins(request.ctx); err != nil {
+			return nil, fmt.Errorf("check the pinned files: %w", err)
+		}
+	}
 	return json.Marshal(r.inventory.listMissing())
 }
 
@@ -90,7 +96,7 @@ func (r *Receiver) applyPins(request request, generation uint64, blobs []index.B
 	if err != nil {
 		return err
 	}
-	if err := r.syncDataDirectories(request.ctx); err != nil {
+	if err := r.initialSync.Sync(request.ctx); err != nil {
 		return fmt.Errorf("sync the stored files: %w", err)
 	}
 	hashes := listHashes(blobs)
@@ -124,6 +130,15 @@ func (r *Receiver) filterBlobs(request request) ([]byte, error) {
 		return nil, err
 	}
 	return json.Marshal(missingList{Hashes: slices.DeleteFunc(listHashes(blobs), r.config.Store.IsComplete)})
+}
+
+// verifyFiles hashes the stored ones of the request's blobs, and deletes those that are corrupt.
+func (r *Receiver) verifyFiles(request request) ([]byte, error) {
+	blobs, err := readBlobs(io.LimitReader(request.body, maxListSize))
+	for blobIndex := 0; err == nil && blobIndex < len(blobs); blobIndex++ {
+		err = cmp.Or(request.ctx.Err(), r.config.Store.VerifyContent(blobs[blobIndex].SHA256))
+	}
+	return nil, err
 }
 
 // storeFiles verifies and durably stores a sequence of blobs, each followed by its content. After an error it still

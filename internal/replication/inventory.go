@@ -1,12 +1,15 @@
 package replication
 
 import (
+	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/store"
 )
@@ -104,10 +107,27 @@ func (i *inventory) sweepPins() error {
 	if i.sweepCursor = (index.Hash{}); len(hashes) == sweepBatchSize {
 		i.sweepCursor = hashes[len(hashes)-1]
 	}
+	i.sweepBatch(hashes)
+	return err
+}
+
+// sweepAllPins checks the file of every pin.
+func (i *inventory) sweepAllPins(ctx context.Context) error {
+	hashes, err := i.pins.listPinned(index.Hash{}, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	batches := slices.Collect(slices.Chunk(hashes, sweepBatchSize))
+	return parallel.ForEach(ctx, batches, func(_ context.Context, batch []index.Hash) error {
+		i.sweepBatch(batch)
+		return nil
+	})
+}
+
+func (i *inventory) sweepBatch(hashes []index.Hash) {
 	if i.recordIfMissing(hashes...) {
 		i.lossCount.Add(1)
 	}
-	return err
 }
 
 // listMissing returns the pinned contents that the store is known to lack.

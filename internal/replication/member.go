@@ -51,8 +51,10 @@ type member struct {
 	// status is the last answer to a heartbeat.
 	status       receiverStatus
 	heartbeatErr error
-	passErr      error
-	failureCount int
+	// heartbeatTime is when the request for the last result began.
+	heartbeatTime time.Time
+	passErr       error
+	failureCount  int
 	// cancelPass is nil between passes.
 	cancelPass context.CancelCauseFunc
 	// activityTime is when the running pass last advanced. progressTime ignores passes that keep failing.
@@ -69,8 +71,10 @@ type verifiedState struct {
 	// completeVersions holds the versions whose contents are pinned, and were stored at checkedLossCount.
 	completeVersions map[CatalogVersion]bool
 	checkedLossCount uint64
-	// checkedSerial and savedRecordSerial are the set's serials at the start of the last successful pass.
-	checkedSerial, savedRecordSerial uint64
+	// excusedHashes holds the pinned contents that both the replica and the origin lacked.
+	excusedHashes map[index.Hash]bool
+	// These are the set's serials at the start of the last successful pass.
+	checkedSerial, sweptSerial, savedRecordSerial uint64
 }
 
 func newMember(set *Set, replica index.Replica) *member {
@@ -84,6 +88,17 @@ func newMember(set *Set, replica index.Replica) *member {
 // isComplete reports whether the replica answers and has the contents of version. The caller holds set.mutex.
 func (m *member) isComplete(version CatalogVersion) bool {
 	return m.heartbeatErr == nil && m.completeVersions[version] && m.status.LossCount <= m.checkedLossCount
+}
+
+// isChecked is isComplete by a pass that began after the check with serial was requested.
+func (m *member) isChecked(serial uint64, version CatalogVersion) bool {
+	return m.checkedSerial >= serial && m.isComplete(version)
+}
+
+func (m *member) readHeartbeatError() error {
+	m.set.mutex.Lock()
+	defer m.set.mutex.Unlock()
+	return m.heartbeatErr
 }
 
 // lastError returns nil if the last heartbeat and the last pass succeeded. The caller holds set.mutex.
@@ -102,8 +117,10 @@ func (m *member) run(ctx context.Context) {
 	var passes sync.WaitGroup
 	defer passes.Wait()
 	passes.Go(func() { m.runPasses(ctx) })
+	passes.Go(func() { m.runAccountCopies(ctx) })
 	var exchanged stateExchange
 	for {
+		startTime := time.Now()
 		status, err := m.sendHeartbeat(ctx, &exchanged)
 		if ctx.Err() != nil {
 			return
@@ -111,7 +128,7 @@ func (m *member) run(ctx context.Context) {
 		if err != nil {
 			m.client.transport.CloseIdleConnections()
 		}
-		m.updateState(func() { m.recordHeartbeat(status, err) })
+		m.updateState(func() { m.recordHeartbeat(status, err); m.heartbeatTime = startTime })
 		notify.SendSignal(m.passRequests)
 		select {
 		case <-ctx.Done():

@@ -25,6 +25,7 @@ const (
 	unpinPath       = "/unpin"
 	filterPath      = "/filter"
 	filesPath       = "/files"
+	verifyPath      = "/verify"
 	readRecordPath  = "/read-record"
 	writeRecordPath = "/write-record"
 )
@@ -36,6 +37,8 @@ const (
 	generationParameter = "generation"
 	retentionParameter  = "retained-generations"
 	nameParameter       = "name"
+	// sweepParameter, if present, makes a request for pinPath check the file of every pin.
+	sweepParameter = "sweep"
 )
 
 // Size limits of messages.
@@ -53,9 +56,11 @@ type RecordName string
 const (
 	PublishLog       RecordName = "publish-log"
 	PublishedEntries RecordName = "published-entries"
+	// Account is the report's history. It changes without a publish.
+	Account RecordName = "account"
 )
 
-var recordNames = []RecordName{PublishLog, PublishedEntries}
+var recordNames = []RecordName{PublishLog, PublishedEntries, Account}
 
 // receiverStatus is the JSON response of statusPath.
 type receiverStatus struct {

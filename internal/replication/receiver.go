@@ -7,12 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -60,8 +58,7 @@ type Receiver struct {
 	inventory *inventory
 	listener  *upgradeListener
 
-	// isSynced is set once the files that existed at the start are durable.
-	isSynced atomic.Bool
+	initialSync *durable.InitialSync
 
 	receivedBytes atomic.Int64
 	// writerCount is the number of requests that wait for the disk.
@@ -72,7 +69,8 @@ type Receiver struct {
 func NewReceiver(config ReceiverConfig) *Receiver {
 	return &Receiver{
 		config: config, instance: rand.Text(), listener: newUpgradeListener(),
-		inventory: newInventory(config.Pins, config.Store),
+		inventory:   newInventory(config.Pins, config.Store),
+		initialSync: durable.NewInitialSync(config.RecordDirectory, config.DataDirectories...),
 	}
 }
 
@@ -105,7 +103,7 @@ func (r *Receiver) Run(ctx context.Context) error {
 	routes := http.NewServeMux()
 	for path, handle := range map[string]requestHandler{
 		statePath: r.exchangeState, statusPath: r.reportStatus, pinPath: r.pinBlobs, replacePinsPath: r.replacePins,
-		unpinPath: r.unpinBlobs, filterPath: r.filterBlobs, filesPath: r.storeFiles,
+		unpinPath: r.unpinBlobs, filterPath: r.filterBlobs, filesPath: r.storeFiles, verifyPath: r.verifyFiles,
 		readRecordPath: r.readRecord, writeRecordPath: r.writeRecord,
 	} {
 		routes.Handle(http.MethodPost+" "+path, r.wrapHandler(handle))
@@ -124,32 +122,6 @@ func (r *Receiver) Run(ctx context.Context) error {
 		return nil
 	})
 	return group.Wait()
-}
-
-// syncDataDirectories makes the existing files durable, once. Those that were just copied from a backup are not.
-func (r *Receiver) syncDataDirectories(ctx context.Context) error {
-	if r.isSynced.Load() {
-		return nil
-	}
-	for _, directory := range r.config.DataDirectories {
-		paths := func(yield func(string) bool) {
-			if !yield("..") {
-				return
-			}
-			// The store deletes files concurrently, and reports an unreadable directory itself.
-			_ = fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
-				if err == nil && (entry.IsDir() || entry.Type().IsRegular()) && !yield(path) {
-					return fs.SkipAll
-				}
-				return nil
-			})
-		}
-		if err := durable.SyncPaths(ctx, directory, paths); err != nil {
-			return err
-		}
-	}
-	r.isSynced.Store(true)
-	return nil
 }
 
 // requestHandler returns the body of the response.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -38,6 +37,12 @@ type Manifest struct {
 type Source interface {
 	ReadCatalogVersion() CatalogVersion
 	ReadManifest(context.Context) (Manifest, error)
+	// FindMissing checks the origin's files, and returns the live and retained contents that it lacks.
+	FindMissing(context.Context) ([]index.Location, error)
+	// ListKnownMissing returns the hashes that the last such check has found, without waiting for the disk.
+	ListKnownMissing() map[index.Hash]bool
+	// RestoreMissing fetches contents from the replicas. One that it cannot get is no error.
+	RestoreMissing(context.Context, []index.Location) error
 	// ReadRecord returns nil if the origin has no such record.
 	ReadRecord(RecordName) ([]byte, error)
 	// MergeRecord adds what a replica's copy has to the origin's record.
@@ -80,6 +85,8 @@ type Set struct {
 	recentChanges []*Change
 	// checkSerial increases when a caller needs a check that began after its call.
 	checkSerial uint64
+	// sweepSerial is the last checkSerial whose check includes the file of every pin.
+	sweepSerial uint64
 	// recordSerial increases when a record may have changed.
 	recordSerial uint64
 }
@@ -173,72 +180,6 @@ func (s *Set) ReleaseContent(contentHash index.Hash) {
 
 // HasCompleteReplica reports whether a replica of the roster answers, and has every live and retained file
 // that the origin has.
-func (s *Set) HasCompleteReplica() bool { return s.ReadStatus().CopyCount > 1 }
-
-// Status describes the copies of the origin's current generation.
-type Status struct {
-	// CopyCount counts the origin and the complete replicas.
-	CopyCount int `json:"copy_count"`
-	// RequiredCopyCount is the majority of the origin and all replicas.
-	RequiredCopyCount int             `json:"required_copy_count"`
-	Replicas          []ReplicaStatus `json:"replicas,omitempty"`
-}
-
-// FormatCopies returns the number of copies and where they are.
-func (s Status) FormatCopies() string {
-	noun := "copies"
-	if s.CopyCount == 1 {
-		noun = "copy"
-	}
-	if len(s.Replicas) == 0 {
-		return fmt.Sprintf("%d %s, at the origin", s.CopyCount, noun)
-	}
-	return fmt.Sprintf("%d %s, at the origin and %d of %d replicas", s.CopyCount, noun, s.CopyCount-1, len(s.Replicas))
-}
-
-// ReplicaStatus describes one replica.
-type ReplicaStatus struct {
-	Address    string `json:"address"`
-	IsComplete bool   `json:"complete"`
-	// RemainingBytes is the size of the files that are being copied.
-	RemainingBytes int64 `json:"remaining_bytes"`
-	// Error is empty while the replica is complete or catches up.
-	Error string `json:"error,omitempty"`
-}
-
-// String returns the address and the condition of the replica.
-func (s ReplicaStatus) String() string {
-	switch {
-	case s.IsComplete:
-		return fmt.Sprintf("replica %s: complete", s.Address)
-	case s.Error != "":
-		return fmt.Sprintf("replica %s: %s", s.Address, s.Error)
-	default:
-		return fmt.Sprintf("replica %s: catching up, %d bytes remain", s.Address, s.RemainingBytes)
-	}
-}
-
-// ReadStatus returns the result of the last contact with each replica of the roster.
-func (s *Set) ReadStatus() Status {
-	replicas, version := s.config.States.Roster().Replicas, s.config.Source.ReadCatalogVersion()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return buildStatus(s.listMembers(replicas), func(member *member) bool { return member.isComplete(version) })
-}
-
-// buildStatus counts the members that satisfy isComplete. The caller holds mutex.
-func buildStatus(members []*member, isComplete func(*member) bool) Status {
-	status := Status{CopyCount: 1, RequiredCopyCount: (len(members)+1)/2 + 1}
-	for _, member := range members {
-		replica := ReplicaStatus{
-			Address: member.address, IsComplete: isComplete(member), RemainingBytes: member.remainingBytes.Load(),
-		}
-		if replica.IsComplete {
-			status.CopyCount++
-		} else if err := member.lastError(); err != nil {
-			replica.Error = err.Error()
-		}
-		status.Replicas = append(status.Replicas, replica)
-	}
-	return status
+func (s *Set) HasCompleteReplica() bool {
+	return slices.ContainsFunc(s.ReadStatus().Replicas, func(replica ReplicaStatus) bool { return replica.IsComplete })
 }

@@ -29,11 +29,11 @@ const (
 
 // passInput is the work of one pass.
 type passInput struct {
-	status                    receiverStatus
-	earlyBlobs                map[index.Hash]bool
-	releases                  map[index.Hash]uint64
-	changes                   []*Change
-	checkSerial, recordSerial uint64
+	status                                 receiverStatus
+	earlyBlobs                             map[index.Hash]bool
+	releases                               map[index.Hash]uint64
+	changes                                []*Change
+	checkSerial, sweepSerial, recordSerial uint64
 }
 
 // takePassInput empties the member's queues. A failed pass loses them, which costs only time and space.
@@ -41,7 +41,7 @@ type passInput struct {
 func (m *member) takePassInput() *passInput {
 	input := &passInput{
 		status: m.status, earlyBlobs: m.earlyBlobs, releases: m.releases, changes: slices.Clone(m.set.recentChanges),
-		checkSerial: m.set.checkSerial, recordSerial: m.set.recordSerial,
+		checkSerial: m.set.checkSerial, sweepSerial: m.set.sweepSerial, recordSerial: m.set.recordSerial,
 	}
 	m.earlyBlobs, m.releases = map[index.Hash]bool{}, map[index.Hash]uint64{}
 	return input
@@ -99,8 +99,14 @@ func (s *synchronizer) runPass(ctx context.Context, input *passInput) (verifiedS
 	for _, change := range changes {
 		blobs = append(blobs, change.Blobs...)
 	}
-	if len(blobs) > 0 || input.checkSerial != s.checkedSerial || input.status.LossCount > s.missing.LossCount {
-		if err := s.pinBlobs(ctx, pinPath, version.Generation, blobs); err != nil {
+	// What has deleted one file may have deleted others.
+	needsSweep := input.sweepSerial > s.checkedSerial || input.status.LossCount > s.missing.LossCount
+	if len(blobs) > 0 || input.checkSerial != s.checkedSerial || needsSweep {
+		query := s.formatPinQuery(version.Generation)
+		if needsSweep {
+			query.Set(sweepParameter, "1")
+		}
+		if err := s.sendPins(ctx, pinPath, query, blobs); err != nil {
 			return verifiedState{}, err
 		}
 	}
@@ -122,7 +128,8 @@ func (s *synchronizer) runPass(ctx context.Context, input *passInput) (verifiedS
 	s.checkedSerial = input.checkSerial
 	return verifiedState{
 		completeVersions: maps.Clone(s.pinnedVersions), checkedLossCount: s.missing.LossCount,
-		checkedSerial: input.checkSerial, savedRecordSerial: s.savedRecordSerial,
+		checkedSerial: input.checkSerial, sweptSerial: input.sweepSerial, savedRecordSerial: s.savedRecordSerial,
+		excusedHashes: collectHashes(s.missing.Hashes),
 	}, nil
 }
 
@@ -162,10 +169,18 @@ func (s *synchronizer) sendManifest(ctx context.Context) error {
 }
 
 func (s *synchronizer) pinBlobs(ctx context.Context, path string, generation uint64, blobs []index.Blob) error {
-	missing, err := s.client.sendList(ctx, path, url.Values{
+	return s.sendPins(ctx, path, s.formatPinQuery(generation), blobs)
+}
+
+func (s *synchronizer) formatPinQuery(generation uint64) url.Values {
+	return url.Values{
 		generationParameter: {strconv.FormatUint(generation, 10)},
 		retentionParameter:  {strconv.FormatUint(s.RetainedGenerations, 10)},
-	}, blobs)
+	}
+}
+
+func (s *synchronizer) sendPins(ctx context.Context, path string, query url.Values, blobs []index.Blob) error {
+	missing, err := s.client.sendList(ctx, path, query, blobs)
 	if err == nil {
 		s.missing = missing
 	}
@@ -192,28 +207,34 @@ func (s *synchronizer) exchangeRecords(ctx context.Context, input *passInput) er
 	if s.hasMergedRecords && s.savedRecordSerial == input.recordSerial {
 		return nil
 	}
-	for _, name := range recordNames {
-		query := url.Values{nameParameter: {string(name)}}
-		var stored []byte
-		var err error
-		if !s.hasMergedRecords {
-			stored, err = s.client.sendRequest(ctx, readRecordPath, query, nil)
-		}
-		if err == nil && len(stored) > 0 {
-			err = s.Source.MergeRecord(name, stored)
-		}
-		var content []byte
-		if err == nil {
-			content, err = s.Source.ReadRecord(name)
-		}
-		if err == nil && len(content) > 0 && !bytes.Equal(content, stored) {
-			_, err = s.client.sendRequest(ctx, writeRecordPath, query, bytes.NewReader(content))
-		}
-		if err != nil {
-			return fmt.Errorf("copy the record %s: %w", name, err)
+	for _, name := range []RecordName{PublishLog, PublishedEntries} {
+		if err := exchangeRecord(ctx, s.client, s.Source, name, !s.hasMergedRecords); err != nil {
+			return err
 		}
 	}
 	s.hasMergedRecords, s.savedRecordSerial = true, input.recordSerial
+	return nil
+}
+
+// exchangeRecord writes one record to the replica. With needsMerge, source first merges the replica's.
+func exchangeRecord(ctx context.Context, replica client, source Source, name RecordName, needsMerge bool) (err error) {
+	query := url.Values{nameParameter: {string(name)}}
+	var stored, content []byte
+	if needsMerge {
+		stored, err = replica.sendRequest(ctx, readRecordPath, query, nil)
+	}
+	if err == nil && len(stored) > 0 {
+		err = source.MergeRecord(name, stored)
+	}
+	if err == nil {
+		content, err = source.ReadRecord(name)
+	}
+	if err == nil && len(content) > 0 && !bytes.Equal(content, stored) {
+		_, err = replica.sendRequest(ctx, writeRecordPath, query, bytes.NewReader(content))
+	}
+	if err != nil {
+		return fmt.Errorf("copy the record %s: %w", name, err)
+	}
 	return nil
 }
 

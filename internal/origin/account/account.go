@@ -228,12 +228,7 @@ func (a *Account) expireData(now time.Time) {
 		return
 	}
 	a.expiredAt = findHour(now)
-	// Counting hours instead of comparing times keeps them all if the clock jumps ahead.
-	numbers := slices.Sorted(maps.Keys(a.hours))
-	for _, number := range numbers[:max(len(numbers)-int(Retention/time.Hour), 0)] {
-		delete(a.hours, number)
-		a.unsaved.hours[number] = true
-	}
+	a.expireHours()
 	firstReceiptHour := findHour(now.Add(-receiptRetention))
 	maps.DeleteFunc(a.cursors, func(_ uint64, c cursor) bool { return c.hour < firstReceiptHour })
 	a.limiter.removeIdleSources(now)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -88,14 +89,33 @@ func (a *Account) readHour(key, stored []byte) error {
 }
 
 func (a *Account) readCursors(key, stored []byte) error {
-	for packed := boltfile.StripChecksum(key, stored); len(packed) >= cursorSize; packed = packed[cursorSize:] {
-		reporterID := binary.LittleEndian.Uint64(packed)
-		saved := cursor{binary.LittleEndian.Uint32(packed[8:]), hourNumber(binary.LittleEndian.Uint32(packed[12:]))}
+	for reporterID, saved := range unpackCursors(boltfile.StripChecksum(key, stored)) {
 		if a.loggedCount++; saved.serial > a.cursors[reporterID].serial {
 			a.cursors[reporterID] = saved
 		}
 	}
 	return nil
+}
+
+func packCursors(cursors map[uint64]cursor) (packed []byte) {
+	for reporterID, c := range cursors {
+		packed = binary.LittleEndian.AppendUint64(packed, reporterID)
+		packed = binary.LittleEndian.AppendUint32(packed, c.serial)
+		packed = binary.LittleEndian.AppendUint32(packed, uint32(c.hour))
+	}
+	return packed
+}
+
+// unpackCursors iterates over the reporter IDs and cursors in a result of packCursors.
+func unpackCursors(packed []byte) iter.Seq2[uint64, cursor] {
+	return func(yield func(uint64, cursor) bool) {
+		for rest := packed; len(rest) >= cursorSize; rest = rest[cursorSize:] {
+			saved := cursor{binary.LittleEndian.Uint32(rest[8:]), hourNumber(binary.LittleEndian.Uint32(rest[12:]))}
+			if !yield(binary.LittleEndian.Uint64(rest), saved) {
+				return
+			}
+		}
+	}
 }
 
 // update is the encoded content of one transaction.
@@ -164,11 +184,7 @@ func (a *Account) takeUpdate(isComplete bool) (_ *update, err error) {
 		unsaved.cursors, a.loggedCount = a.cursors, 0
 	}
 	a.loggedCount += len(unsaved.cursors)
-	for reporterID, c := range unsaved.cursors {
-		pending.cursors = binary.LittleEndian.AppendUint64(pending.cursors, reporterID)
-		pending.cursors = binary.LittleEndian.AppendUint32(pending.cursors, c.serial)
-		pending.cursors = binary.LittleEndian.AppendUint32(pending.cursors, uint32(c.hour))
-	}
+	pending.cursors = packCursors(unsaved.cursors)
 	pending.summary, err = json.Marshal(a.summary)
 	return pending, err
 }

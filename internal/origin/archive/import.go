@@ -49,7 +49,7 @@ func (r *reader) importFiles(ctx context.Context, fileIndexes []int) error {
 func (r *reader) resolveFromCache(ctx context.Context, fileIndex int) bool {
 	source := r.tree.Files[fileIndex]
 	contentHash, found := r.Cache.Lookup(source, dirscan.ContentRecord)
-	if source.IsInMemory {
+	if source.IsUncacheable {
 		// A hash costs less than an import, which reports any error.
 		found = r.tree.ReadFile(ctx, source, func(content io.Reader) error {
 			hasher := sha256.New()

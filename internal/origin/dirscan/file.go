@@ -28,8 +28,9 @@ type File struct {
 	// resolvedPath is Path with its symbolic links resolved.
 	resolvedPath string
 	fingerprint  fingerprint
-	// IsInMemory is set on tmpfs, where a write through a mapping may leave the fingerprint unchanged.
-	IsInMemory bool
+	// IsUncacheable is set where other content may have the same fingerprint: on tmpfs, after a write through a
+	// mapping, and in an image.
+	IsUncacheable bool
 }
 
 // fingerprint changes whenever a file's content does. Unlike the modification

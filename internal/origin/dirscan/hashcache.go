@@ -83,7 +83,7 @@ func (c *HashCache) Lookup(file File, kind RecordKind) (index.Hash, bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	hash, found := c.hashes[key]
-	return hash, found && !file.IsInMemory
+	return hash, found && !file.IsUncacheable
 }
 
 // Add records a hash for the content that a successful [Tree.ReadFile] delivered.

@@ -20,16 +20,30 @@ func isLocalDiskFileSystem(fileSystemType uint32) bool {
 		fileSystemType == unix.BTRFS_SUPER_MAGIC
 }
 
-// readFileSystemType returns zero after an error.
-func readFileSystemType(file *os.File) uint32 {
-	var status unix.Statfs_t
+// readFileSystem returns the zero value after an error.
+func readFileSystem(file *os.File) (status unix.Statfs_t) {
 	_ = unix.Fstatfs(int(file.Fd()), &status)
-	return uint32(status.Type)
+	return status
+}
+
+// loopMajor is the major number of the loop devices.
+const loopMajor = 7
+
+// isImage reports whether a program has chosen the inodes and times below directory. The next image may repeat them
+// for other content, on the same device.
+func isImage(directory *os.File, fileSystem unix.Statfs_t) bool {
+	switch uint32(fileSystem.Type) {
+	case unix.SQUASHFS_MAGIC, unix.EROFS_SUPER_MAGIC_V1, unix.ISOFS_SUPER_MAGIC, unix.CRAMFS_MAGIC:
+		return true
+	}
+	var status unix.Stat_t
+	return fileSystem.Flags&unix.ST_RDONLY != 0 && unix.Fstat(int(directory.Fd()), &status) == nil &&
+		unix.Major(status.Dev) == loopMajor
 }
 
 // cleanPages writes the dirty pages of file, so that every later write changes its fingerprint.
 func cleanPages(file *os.File) (err error) {
-	if isLocalDiskFileSystem(readFileSystemType(file)) {
+	if isLocalDiskFileSystem(uint32(readFileSystem(file).Type)) {
 		// This call needs no journal commit, but it does not pass a stacked file system.
 		err = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 	} else {

@@ -183,9 +183,9 @@ type listedDirectory struct {
 	ancestors []string
 	names     []string
 	// descriptor is that of the directory, or of an ancestor from which prefix leads to it.
-	descriptor int
-	prefix     string
-	isInMemory bool
+	descriptor    int
+	prefix        string
+	isUncacheable bool
 }
 
 // scanDirectory visits the files under directoryPath. key is nil for the root.
@@ -204,18 +204,20 @@ func (s *scanner) scanDirectory(
 		return err
 	}
 	slices.Sort(names)
-	files, fileSystemType := make([]File, 0, len(names)), readFileSystemType(directory)
+	files, fileSystem := make([]File, 0, len(names)), readFileSystem(directory)
+	fileSystemType := uint32(fileSystem.Type)
+	isUncacheable := isMemoryFileSystem(fileSystemType) || isImage(directory, fileSystem)
 	hasOnlyFiles, err := s.addPaths(ctx, &files, listedDirectory{
 		path: directoryPath, ancestors: ancestors, names: names, descriptor: int(directory.Fd()),
-		isInMemory: isMemoryFileSystem(fileSystemType),
+		isUncacheable: isUncacheable,
 	})
 	if err != nil || len(files) == 0 {
 		return err
 	}
 	var status unix.Stat_t
 	// The path may have led to another directory when key was read.
-	if hasOnlyFiles && key != nil && s.listings != nil && unix.Fstat(int(directory.Fd()), &status) == nil &&
-		newDirectoryKey(&status) == *key {
+	if hasOnlyFiles && !isUncacheable && key != nil && s.listings != nil &&
+		unix.Fstat(int(directory.Fd()), &status) == nil && newDirectoryKey(&status) == *key {
 		s.table.addNames(*key, slices.Clone(names), listingTime, fileSystemType)
 	}
 	return s.visit(files)
@@ -229,7 +231,7 @@ func (s *scanner) addPaths(ctx context.Context, files *[]File, directory listedD
 	}
 	hasOnlyFiles = true
 	for _, name := range directory.names {
-		file := File{Path: joinName(directory.path, name), IsInMemory: directory.isInMemory}
+		file := File{Path: joinName(directory.path, name), IsUncacheable: directory.isUncacheable}
 		file.resolvedPath = file.Path
 		if resolvedDirectory != directory.path {
 			file.resolvedPath = joinName(resolvedDirectory, name)

@@ -55,6 +55,12 @@ func (c *Collector) MarkUnpublished(contentHash index.Hash) {
 	c.unpublishedImports.Store(contentHash, nil)
 }
 
+// IsUnpublished reports whether a publish has added contentHash to the store, and nothing refers to it.
+func (c *Collector) IsUnpublished(contentHash index.Hash) bool {
+	_, isImported := c.unpublishedImports.Load(contentHash)
+	return isImported && !c.Catalog.IsReferenced(contentHash) && (c.IsLateDelta == nil || !c.IsLateDelta(contentHash))
+}
+
 // HasRun reports whether a call of Collect has reached the store.
 func (c *Collector) HasRun() bool { return c.hasRun.Load() }
 

@@ -27,7 +27,8 @@ type Config struct {
 	TemporaryDirectory string
 	// IsDryRun is set to hash content without storing it.
 	IsDryRun bool
-	// TrustsStore is set if a replica can repair a damaged copy. Lookup then neither reads nor checks stored files.
+	// TrustsStore is set if a replica can repair a damaged copy. Lookup then reads no stored file, and checks
+	// that one exists only after a Release.
 	TrustsStore bool
 	// OnNewContent is called concurrently for each import that the store lacked.
 	OnNewContent func(index.Hash)
@@ -44,7 +45,7 @@ type Importer struct {
 	batch     *store.Batch
 	// uncommittedHashes is the set of contents that were imported since the last CommitImports.
 	uncommittedHashes sync.Map
-	// loadSnapshot describes the store at the first lookup since the last Release.
+	// loadSnapshot describes the store at the first lookup. It is nil after a Release.
 	loadSnapshot func() *store.Snapshot
 	// verifications maps a hash to the function that returns the result of its one verification.
 	verifications sync.Map
@@ -76,7 +77,7 @@ func (i *Importer) Lookup(contentHash index.Hash) (index.Blob, bool) {
 	if i.withdrawn[contentHash] {
 		return index.Blob{SHA256: contentHash}, true
 	}
-	if i.config.TrustsStore {
+	if i.config.TrustsStore && i.loadSnapshot != nil {
 		// Content that the snapshot lacks may be an import that no replica has yet.
 		if blob, found := i.loadSnapshot().LookupHash(contentHash); found {
 			return blob, true
@@ -85,7 +86,16 @@ func (i *Importer) Lookup(contentHash index.Hash) (index.Blob, bool) {
 	blob, found := i.config.Store.LookupHash(contentHash)
 	blob.Key = 0
 	// The hash cache describes the archive's file, and says nothing about the stored copy.
-	return blob, found && (i.config.IsDryRun || i.isIntact(contentHash))
+	return blob, found && (i.config.IsDryRun || i.isTrusted(contentHash) || i.isIntact(contentHash))
+}
+
+// isTrusted reports whether the content is published, so that a complete replica has it.
+func (i *Importer) isTrusted(contentHash index.Hash) bool {
+	if !i.config.TrustsStore {
+		return false
+	}
+	_, isPublished, _ := i.config.Catalog.LookupHash(contentHash)
+	return isPublished
 }
 
 // isIntact reads the stored copy from the disk, once for all its paths. The store deletes a corrupt one.
@@ -160,6 +170,6 @@ func (i *Importer) CommitKeys(keyedBlobs []index.Blob) error {
 func (i *Importer) Release() {
 	_ = i.finishEarlyCommits() // The imports are abandoned.
 	i.batch.Release()
-	i.loadSnapshot = sync.OnceValue(i.config.Store.TakeSnapshot)
+	i.loadSnapshot = nil
 	i.uncommittedHashes.Clear()
 }

@@ -3,7 +3,11 @@ package restore
 import (
 	"cmp"
 	"context"
+	"errors"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/deltapath"
@@ -31,11 +35,32 @@ func (r *Restorer) RefreshLostFiles(ctx context.Context) (err error) {
 	return err
 }
 
+// FindMissing checks the file of every live and retained content, and returns those that the store lacks.
+// It starts the restore of a new loss.
+func (r *Restorer) FindMissing(ctx context.Context) ([]index.Location, error) {
+	known := r.ListKnownMissing()
+	missing, err := r.findMissingBlobs(ctx)
+	if slices.ContainsFunc(missing, func(location index.Location) bool { return !known[location.SHA256] }) {
+		notify.SendSignal(r.config.Requests)
+	}
+	// A content may lack only its key.
+	return slices.DeleteFunc(missing, func(location index.Location) bool {
+		return r.config.Store.IsComplete(location.SHA256)
+	}), err
+}
+
+// ListKnownMissing returns the hashes that the last search has found missing. The caller must not modify them.
+func (r *Restorer) ListKnownMissing() map[index.Hash]bool {
+	if hashes := r.missingHashes.Load(); hashes != nil {
+		return *hashes
+	}
+	return nil
+}
+
 // ReportMissing starts the restore of a file that a request did not find in the store. It reports whether
 // a source may still have the file. Requests for a known loss do not shorten the delay between attempts.
 func (r *Restorer) ReportMissing(contentHash index.Hash) bool {
-	missing, unrestored := r.missingHashes.Load(), r.unrestoredHashes.Load()
-	isKnown := missing != nil && (*missing)[contentHash]
+	isKnown, unrestored := r.ListKnownMissing()[contentHash], r.unrestoredHashes.Load()
 	if isKnown && unrestored != nil && (*unrestored)[contentHash] {
 		return false
 	}
@@ -54,39 +79,26 @@ func (r *Restorer) ReportMissing(contentHash index.Hash) bool {
 func (r *Restorer) findMissingBlobs(ctx context.Context) ([]index.Location, error) {
 	r.lostFilesMutex.Lock()
 	defer r.lostFilesMutex.Unlock()
+	candidates, err := r.selectUnstored(ctx)
+	if err != nil {
+		return nil, err
+	}
 	roster := r.config.States.Roster()
 	isListed := map[index.BlobKey]bool{}
-	isNewlyMissing := func(blob index.Blob) bool {
-		_, isComplete := r.config.Store.LookupComplete(blob.Key)
-		if (isComplete || blob.Size == 0) && r.config.Store.IsComplete(blob.SHA256) || isListed[blob.Key] ||
-			roster.IsWithdrawn(blob.SHA256) {
-			return false
-		}
-		isListed[blob.Key] = true
-		return true
-	}
-	objects := slices.Concat(r.config.ListIndexObjects(ctx), r.config.Catalog.ListUnappliedRetiredLists())
-	missing := slices.DeleteFunc(objects, func(object index.Location) bool {
-		return !isNewlyMissing(object.Blob)
-	})
+	var missing []index.Location
 	var lost LostFiles
-	for record, err := range r.config.Catalog.Records("") {
-		if err != nil {
-			return nil, err
+	for _, candidate := range candidates {
+		if isListed[candidate.Key] || roster.IsWithdrawn(candidate.SHA256) {
+			continue
 		}
-		// Peers request only live deltas, and the next generation retires a lost one.
-		isNeeded := !record.Retired || !deltapath.IsDelta(record.Path)
-		if isNeeded && isNewlyMissing(record.Blob) {
-			missing = append(missing, index.Location{Blob: record.Blob, Paths: []string{record.Path}})
-			lost.Count++
-			if lost.Count <= maxListedLostFiles {
-				lost.Paths = append(lost.Paths, record.Path)
-			}
+		isListed[candidate.Key] = true
+		if candidate.filePath == "" {
+			missing = append(missing, *cmp.Or(candidate.object, new(index.LocateObject(candidate.Blob, 0))))
+			continue
 		}
-		for _, patch := range record.Patches {
-			if !record.Retired && isNewlyMissing(patch.Blob) {
-				missing = append(missing, index.LocateObject(patch.Blob, 0))
-			}
+		missing = append(missing, index.Location{Blob: candidate.Blob, Paths: []string{candidate.filePath}})
+		if lost.Count++; lost.Count <= maxListedLostFiles {
+			lost.Paths = append(lost.Paths, candidate.filePath)
 		}
 	}
 	r.lostFiles.Store(&lost)
@@ -101,4 +113,69 @@ func (r *Restorer) findMissingBlobs(ctx context.Context) ([]index.Location, erro
 		}
 	}
 	return missing, nil
+}
+
+// referencedBlob is a file, a patch or an index object.
+type referencedBlob struct {
+	index.Blob
+	// filePath is set for a file, and object for an index object.
+	filePath string
+	object   *index.Location
+}
+
+// checkBatchSize is the number of blobs that one goroutine checks while the catalog is read.
+const checkBatchSize = 512
+
+// selectUnstored returns the referenced blobs that the store lacks under their key, in the catalog's order.
+func (r *Restorer) selectUnstored(ctx context.Context) (unstored []referencedBlob, _ error) {
+	var checks errgroup.Group
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	var results []*[]referencedBlob
+	var batch []referencedBlob
+	startCheck := func() {
+		checked, result := batch, new([]referencedBlob)
+		batch, results = make([]referencedBlob, 0, checkBatchSize), append(results, result)
+		checks.Go(func() error {
+			for _, blob := range checked {
+				if !r.isStored(blob.Blob) {
+					*result = append(*result, blob)
+				}
+			}
+			return nil
+		})
+	}
+	for _, object := range slices.Concat(r.config.ListIndexObjects(ctx), r.config.Catalog.ListUnappliedRetiredLists()) {
+		batch = append(batch, referencedBlob{Blob: object.Blob, object: &object})
+	}
+	for record, err := range r.config.Catalog.Records("") {
+		if err != nil {
+			return nil, errors.Join(err, checks.Wait())
+		}
+		// Peers request only live deltas, and the next generation retires a lost one.
+		if !record.Retired || !deltapath.IsDelta(record.Path) {
+			batch = append(batch, referencedBlob{Blob: record.Blob, filePath: record.Path})
+		}
+		for _, patch := range record.Patches {
+			if !record.Retired {
+				batch = append(batch, referencedBlob{Blob: patch.Blob})
+			}
+		}
+		if len(batch) >= checkBatchSize {
+			startCheck()
+		}
+	}
+	startCheck()
+	err := checks.Wait()
+	for _, result := range results {
+		unstored = append(unstored, *result...)
+	}
+	return unstored, err
+}
+
+func (r *Restorer) isStored(blob index.Blob) bool {
+	stored, isComplete := r.config.Store.LookupHash(blob.SHA256)
+	if isComplete && stored.Key != blob.Key && blob.Size > 0 {
+		_, isComplete = r.config.Store.LookupComplete(blob.Key)
+	}
+	return isComplete
 }

@@ -156,6 +156,9 @@ func TestRestoreFromReplicasUpdatesTheLostFiles(t *testing.T) {
 	f.loseContents("1", "2")
 	f.writeFile(f.archiveDirectory, "archived", "1")
 	f.addToReplica("2")
-	testcheck.RequireNoError(t, f.RestoreFromReplicas(t.Context()))
+	missing, err := f.FindMissing(t.Context())
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, f.RestoreFromReplicas(t.Context(), missing))
+	testcheck.RequireNoError(t, f.RefreshLostFiles(t.Context()))
 	f.requireLostPaths("archived")
 }

@@ -59,17 +59,9 @@ func (r *Restorer) restoreObject(
 	return missingErr
 }
 
-// RestoreFromReplicas fetches the missing content that a replica has, and updates [Restorer.LostFiles].
-func (r *Restorer) RestoreFromReplicas(ctx context.Context) error {
-	missing, err := r.findMissingBlobs(ctx)
-	if err != nil || len(missing) == 0 {
-		return err
-	}
-	if err := r.restoreFromReplicas(ctx, missing); err != nil {
-		return err
-	}
-	_, err = r.findMissingBlobs(ctx)
-	return err
+// RestoreFromReplicas fetches those of missing that a replica has.
+func (r *Restorer) RestoreFromReplicas(ctx context.Context, missing []index.Location) error {
+	return r.restoreFromReplicas(ctx, missing)
 }
 
 func (r *Restorer) fetchFromTrackers(ctx context.Context, file *store.File) error {

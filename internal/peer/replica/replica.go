@@ -60,11 +60,14 @@ type Replica struct {
 	// exchange has the origin's upload policy. The peer's own exchange only downloads.
 	exchange *exchange.Exchange
 	server   *contentserver.Server
+	// retiredListRequests starts a load of the retired lists. retiredListLoads is notified when one ends.
+	retiredListRequests chan struct{}
+	retiredListLoads    notify.Broadcast
 }
 
 // New returns a replica, which does nothing until it runs.
 func New(config Config) *Replica {
-	r := &Replica{config: config}
+	r := &Replica{config: config, retiredListRequests: make(chan struct{}, 1)}
 	r.receiver = replication.NewReceiver(replication.ReceiverConfig{
 		Identity: config.Identity, Store: config.Store, Pins: config.Pins, States: config.States,
 		ReceiveState: config.Heads.Receive, RecordDirectory: config.Directory, Logger: config.Logger,
@@ -139,15 +142,32 @@ func (r *Replica) forwardStates(ctx context.Context) {
 
 // loadRetiredLists gives the retained files of skipped generations their paths.
 func (r *Replica) loadRetiredLists(ctx context.Context) {
-	for notify.WaitForDelay(ctx, retiredListInterval) {
-		if !r.config.Catalog.LacksRetired() {
-			continue
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.retiredListRequests:
+		case <-time.After(retiredListInterval):
 		}
 		loadContext, cancel := context.WithTimeout(ctx, retiredListTimeout)
 		if err := r.config.Catalog.LoadRetired(loadContext, r.config.OpenObject); err != nil {
 			r.config.Logger.Debug("retired paths not loaded", "error", err)
 		}
 		cancel()
+		r.retiredListLoads.NotifyAll()
+	}
+}
+
+// waitForRetiredLists returns after one attempt to load the retired lists that the catalog lacks, or when ctx ends.
+func (r *Replica) waitForRetiredLists(ctx context.Context) {
+	loaded := r.retiredListLoads.Changed()
+	if !r.config.Catalog.LacksRetired() {
+		return
+	}
+	notify.SendSignal(r.retiredListRequests)
+	select {
+	case <-ctx.Done():
+	case <-loaded:
 	}
 }
 
@@ -174,12 +194,15 @@ func (r *Replica) lookupPath(ctx context.Context, archivePath string) (catalog.R
 		return r.config.Catalog.Lookup(archivePath)
 	}
 	record, isFound, err := r.config.Switcher.Newest().Lookup(archivePath)
-	if isFound || err != nil || !r.isBehind() {
+	if isFound || err != nil {
 		return record, isFound, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, stagingTimeout)
 	defer cancel()
-	_ = r.config.Switcher.WaitUntilStaged(ctx) // After a failure the client is told to retry.
+	if r.isBehind() {
+		_ = r.config.Switcher.WaitUntilStaged(ctx) // After a failure the client is told to retry.
+	}
+	r.waitForRetiredLists(ctx)
 	return r.config.Switcher.Newest().Lookup(archivePath)
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,9 @@ type BuildRequest struct {
 	Generation      uint64
 	NextPieceNumber uint64
 	Time            time.Time
+	// LostParent, if not nil, is a head above the current one whose index is unavailable. The new head is its child,
+	// and the changes still apply to the current generation.
+	LostParent *index.Head
 	// Entries are added or replace the live entry at their path. Order is irrelevant.
 	// An entry that equals the live one is ignored.
 	Entries []index.Entry
@@ -79,6 +83,9 @@ func (b *builder) stageGeneration(ctx context.Context) (*revision, error) {
 		return nil, err
 	}
 	next := stager.next
+	if b.LostParent != nil {
+		next.HistoryStart = HistoryStart{Generation: head.Generation, NextPieceNumber: head.NextPieceNumber}
+	}
 	for _, name := range slices.Sorted(maps.Keys(changesBySection)) {
 		if err := stager.addDelta(ctx, iterateChanges(changesBySection[name])); err != nil {
 			return nil, err
@@ -138,7 +145,7 @@ func (b *builder) keepRetiredRecords(
 
 // createHead returns the next head without its sections.
 func (b *builder) createHead() (index.Head, error) {
-	parent := b.base.head
+	parent := *cmp.Or(b.LostParent, &b.base.head)
 	head := index.Head{Generation: b.Generation, NextPieceNumber: b.NextPieceNumber, Time: b.Time}
 	if parent.Generation > 0 {
 		head.Parent = parent.Hash()
@@ -151,8 +158,8 @@ func (b *builder) createHead() (index.Head, error) {
 	case head.NextPieceNumber < parent.NextPieceNumber:
 		return head, fmt.Errorf("next piece number %d is below the current %d",
 			head.NextPieceNumber, parent.NextPieceNumber)
-	case len(b.base.LoadedSections) < len(parent.Sections):
-		return head, fmt.Errorf("catalog has only sections %q of %d", b.base.LoadedSections, len(parent.Sections))
+	case len(b.base.LoadedSections) < len(b.base.head.Sections):
+		return head, fmt.Errorf("catalog has only sections %q of %d", b.base.LoadedSections, len(b.base.head.Sections))
 	}
 	return head, nil
 }
@@ -230,9 +237,9 @@ func (b *builder) buildSection(
 	ctx context.Context, name string, changes []changeReference, next Reader,
 ) (index.Section, error) {
 	previous, hasPrevious := b.base.head.FindSection(name)
-	// A new epoch continues no object of an earlier one.
+	// A new epoch continues no object of an earlier one, and the child of a lost head none of an earlier head.
 	nextHead, _ := next.Head()
-	hasPrevious = hasPrevious && !b.base.precedesEpochOf(nextHead)
+	hasPrevious = hasPrevious && !b.base.precedesEpochOf(nextHead) && b.LostParent == nil
 	snapshot, retired := next.scanSection(name), next.scanRetired(name)
 	if isEmpty(snapshot) && isEmpty(retired) {
 		return index.Section{}, nil

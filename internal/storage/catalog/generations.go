@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -34,6 +35,23 @@ func (r Reader) FindLastExpiredGeneration(retainedGenerations uint64) uint64 {
 		return 0
 	}
 	return released[uint64(len(released))-retainedGenerations-1].Generation
+}
+
+// AddReleasedGenerations counts generations for the retention, up to the current one. A catalog that has skipped them
+// knows only those that an entry names. The next commit saves them.
+func (c *Catalog) AddReleasedGenerations(ctx context.Context, generations []uint64) error {
+	if err := c.lockWrites(ctx); err != nil {
+		return err
+	}
+	defer c.unlockWrites()
+	amended, learned := *c.current.Load(), map[uint64]bool{}
+	for _, generation := range generations {
+		learned[generation] = true
+	}
+	amended.ReleasedGenerations = slices.Clone(amended.ReleasedGenerations)
+	amended.recordGenerations(learned)
+	c.current.Store(&amended)
+	return nil
 }
 
 // searchGeneration returns the index in ReleasedGenerations of the first element that is not below generation.
