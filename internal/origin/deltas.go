@@ -51,7 +51,8 @@ func (o *origin) openDeltaBuilder() (err error) {
 		Builder: o.deltas, Catalog: o.catalog, Store: o.store, ThreadCount: o.DeltaThreadCount,
 		RetainedGenerations: o.RetainedGenerations, WithdrawnDeltasPath: o.joinPath(withdrawnDeltasFileName),
 		ReadRoster: o.states.Roster, FetchHolderCounts: o.fetchHolderCounts, Logger: o.Logger,
-		PrefetchWait: o.PrefetchDeltaWait,
+		PrefetchWait:   o.PrefetchDeltaWait,
+		ListLateHashes: func(paths []string) map[string][]index.Hash { return o.lateDeltas.ListPublishedHashes(paths) },
 	}
 	o.lateDeltas = latedelta.New(latedelta.Config{
 		Swarm: o.swarm, Key: o.key, Builder: o.deltas, Store: o.store, Logger: o.Logger,

@@ -93,7 +93,7 @@ func (o *origin) resolveUndoneWithdrawals(targets []string, result *RosterResult
 		}
 		result.Restored = append(result.Restored, contentHash)
 	}
-	deltaHashes, err := o.deltaPlanner.ListDeltasOf(result.Restored)
+	deltaHashes, err := o.deltaPlanner.ListAllDeltasOf(result.Restored)
 	// The catalog is read first, because a collection saves a delta's hash before it prunes the record.
 	deltasByTarget, loadErr := o.deltaPlanner.LoadWithdrawnDeltas()
 	if loadErr != nil {

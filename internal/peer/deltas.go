@@ -2,15 +2,19 @@ package peer
 
 import (
 	"iter"
+	"path/filepath"
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/latedelta"
 	"pkgswarm/internal/peer/rebuild"
 )
 
+const lateDeltasName = "late-deltas.json"
+
 func (p *peer) newLateDeltaResolver() *latedelta.Resolver {
 	return latedelta.New(latedelta.Config{
 		Swarm: p.swarm, Catalog: p.catalog.Reader, Logger: p.logger, ReadState: p.states.State,
+		Path: filepath.Join(p.config.StateDirectory, lateDeltasName), IsStored: p.store.IsComplete,
 		SendQuery: func(ids []index.DeltaID, serial uint64) (isConnected, isSupported bool) {
 			return p.tracker.QueryLateDeltas(ids, serial)
 		},

@@ -72,7 +72,7 @@ func (p *peer) createRetentionPolicy() *retention.Policy {
 	config := retention.Config{
 		Local: p.local, Catalog: p.catalog, Store: p.store, Switcher: p.switcher, Logger: p.logger,
 		RetainedGenerations: p.selectRetainedGenerations, FetchEntry: p.refetchEntry,
-		OpenObject: p.fetcher.OpenObject, LocateLateDelta: p.lateDeltas.LocateKey,
+		OpenObject: p.fetcher.OpenObject, IsLateDelta: p.lateDeltas.IsLive,
 	}
 	// The export must stay one complete generation, so no limit deletes its live files.
 	if p.exporter == nil {

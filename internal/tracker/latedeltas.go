@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxStoredLateDeltaCount holds the results of a mass rebuild of several architectures, in about 30 MB.
+	// maxStoredLateDeltaCount holds the results of a mass rebuild of several architectures, in about 60 MB.
 	maxStoredLateDeltaCount = 1 << 17
 	// maxLateDeltaWaitCount limits the sum of all peers' waits. A peer beyond it gets only the stored results.
 	maxLateDeltaWaitCount = 1 << 22
@@ -24,23 +24,88 @@ const (
 	lateDeltaDelay = 50 * time.Millisecond
 )
 
+// storedLateDelta holds the signed results for one pending delta.
+type storedLateDelta struct {
+	// document is the last result, or nil if that was empty and is obsolete. segments are those that it names.
+	document []byte
+	segments []segmentID
+	// replaced is the last earlier result with other segments, or nil. Peers and replicas may still have those.
+	replaced []byte
+}
+
+type segmentID struct {
+	key  index.BlobKey
+	size int64
+}
+
 // lateDeltaTable passes the origin's signed late deltas to the peers that ask for them. It is safe for concurrent use.
 type lateDeltaTable struct {
 	// mutex guards the fields below.
-	mutex     sync.Mutex
-	documents *simplelru.LRU[index.DeltaID, []byte]
-	waiters   map[index.DeltaID]map[*trackerwire.Stream]struct{}
+	mutex   sync.Mutex
+	results *simplelru.LRU[index.DeltaID, *storedLateDelta]
+	// segmentCounts counts the results that name each segment. emptyIDs are those whose document names none.
+	segmentCounts map[segmentID]int
+	emptyIDs      map[index.DeltaID]bool
+	waiters       map[index.DeltaID]map[*trackerwire.Stream]struct{}
 	// awaitedIDs holds the IDs of each peer's last query that had no result. waitCount is the sum of their lengths.
 	awaitedIDs map[*trackerwire.Stream][]index.DeltaID
 	waitCount  int
 }
 
 func newLateDeltaTable() *lateDeltaTable {
-	documents, _ := simplelru.NewLRU[index.DeltaID, []byte](maxStoredLateDeltaCount, nil) // The size is positive.
-	return &lateDeltaTable{
-		documents: documents, waiters: map[index.DeltaID]map[*trackerwire.Stream]struct{}{},
-		awaitedIDs: map[*trackerwire.Stream][]index.DeltaID{},
+	t := &lateDeltaTable{
+		segmentCounts: map[segmentID]int{}, emptyIDs: map[index.DeltaID]bool{},
+		waiters: map[index.DeltaID]map[*trackerwire.Stream]struct{}{}, awaitedIDs: map[*trackerwire.Stream][]index.DeltaID{},
 	}
+	t.results, _ = simplelru.NewLRU(maxStoredLateDeltaCount, t.unindexResult) // The size is positive.
+	return t
+}
+
+// unindexResult removes stored from segmentCounts and emptyIDs. It needs mutex.
+func (t *lateDeltaTable) unindexResult(id index.DeltaID, stored *storedLateDelta) {
+	delete(t.emptyIDs, id)
+	for _, segment := range stored.segments {
+		if t.segmentCounts[segment]--; t.segmentCounts[segment] == 0 {
+			delete(t.segmentCounts, segment)
+		}
+	}
+}
+
+// hasSegment reports whether a result names a segment with key and size.
+func (t *lateDeltaTable) hasSegment(key index.BlobKey, size int64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.segmentCounts[segmentID{key, size}] > 0
+}
+
+// removeEmptyResults makes later queries wait again, because each publish and each start of the origin repeats the
+// builds that have failed.
+func (t *lateDeltaTable) removeEmptyResults() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for id := range t.emptyIDs {
+		if stored, isStored := t.results.Peek(id); isStored {
+			stored.document = nil
+		}
+	}
+	clear(t.emptyIDs)
+}
+
+// listBuiltDocuments returns the results with segments, also replaced ones, for the first
+// [trackerwire.MaxLateDeltaCount] of encodedIDs.
+func (t *lateDeltaTable) listBuiltDocuments(encodedIDs []uint64) (documents [][]byte) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, encodedID := range encodedIDs[:min(len(encodedIDs), trackerwire.MaxLateDeltaCount)] {
+		stored, isStored := t.results.Peek(index.DeltaID(encodedID))
+		if isStored && len(stored.segments) > 0 {
+			documents = append(documents, stored.document)
+		}
+		if isStored && stored.replaced != nil {
+			documents = append(documents, stored.replaced)
+		}
+	}
+	return documents
 }
 
 // answerQuery sends peer the stored results of query, which may be nil, and makes it wait for exactly the others.
@@ -57,8 +122,8 @@ func (t *lateDeltaTable) answerQuery(peer *trackerwire.Stream, query *trackerpb.
 	t.mutex.Lock()
 	for _, encodedID := range query.Ids {
 		id := index.DeltaID(encodedID)
-		if document, isStored := t.documents.Get(id); isStored {
-			answer.Documents = append(answer.Documents, document)
+		if stored, isStored := t.results.Get(id); isStored && stored.document != nil {
+			answer.Documents = append(answer.Documents, stored.document)
 		} else if t.waitCount < maxLateDeltaWaitCount {
 			if t.waiters[id] == nil {
 				t.waiters[id] = map[*trackerwire.Stream]struct{}{}
@@ -85,13 +150,26 @@ func (t *lateDeltaTable) removePeer(peer *trackerwire.Stream) {
 }
 
 // addDocument stores a signed late delta, and sends it to the peers that wait for it.
-func (t *lateDeltaTable) addDocument(document []byte) error {
-	id, err := index.ReadLateDeltaID(document)
-	if err != nil {
-		return err
+func (t *lateDeltaTable) addDocument(result index.LateDelta, document []byte) {
+	id, stored := result.ID, &storedLateDelta{document: document}
+	for _, blob := range result.Segments.ListBlobs() {
+		stored.segments = append(stored.segments, segmentID{blob.Key, blob.Size})
 	}
 	t.mutex.Lock()
-	t.documents.Add(id, document)
+	if previous, isStored := t.results.Peek(id); isStored {
+		t.unindexResult(id, previous)
+		stored.replaced = previous.replaced
+		if len(previous.segments) > 0 && !slices.Equal(previous.segments, stored.segments) {
+			stored.replaced = previous.document
+		}
+	}
+	t.results.Add(id, stored)
+	for _, segment := range stored.segments {
+		t.segmentCounts[segment]++
+	}
+	if len(stored.segments) == 0 {
+		t.emptyIDs[id] = true
+	}
 	waiters := t.waiters[id]
 	delete(t.waiters, id)
 	t.mutex.Unlock()
@@ -99,7 +177,6 @@ func (t *lateDeltaTable) addDocument(document []byte) error {
 	for peer := range waiters {
 		peer.Send(message, lateDeltaDelay)
 	}
-	return nil
 }
 
 // countWaiters returns the number of waiting peers for at most [trackerwire.MaxKeyCount] deltas with the most.
@@ -127,6 +204,9 @@ func (s *server) serveLateDeltas(ctx context.Context, conn *transport.Conn) erro
 	stream := trackerwire.NewStream(conn, trackerwire.MaxServerMessageSize)
 	defer stream.Close()
 	defer context.AfterFunc(ctx, stream.Close)()
+	if s.hasSigningKey(conn) {
+		s.lateDeltas.removeEmptyResults() // The origin sends those again that still hold.
+	}
 	for s.hasSigningKey(conn) {
 		var message trackerpb.LateDeltas
 		if err := stream.Receive(&message, trackerwire.MaxClientMessageSize); err != nil {
@@ -142,9 +222,11 @@ func (s *server) serveLateDeltas(ctx context.Context, conn *transport.Conn) erro
 		}
 		stream.Send(answer, 0)
 		for _, document := range message.Documents {
-			if err := s.lateDeltas.addDocument(document); err != nil {
+			result, err := index.DecodeLateDelta(document)
+			if err != nil {
 				return err
 			}
+			s.lateDeltas.addDocument(result, document)
 		}
 	}
 	return transport.ErrUnexpectedIdentity

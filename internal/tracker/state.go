@@ -34,6 +34,7 @@ func (s *server) adoptState() {
 	}
 	if state.Version().Generation > previous.Version().Generation {
 		s.table.StartGeneration()
+		s.lateDeltas.removeEmptyResults()
 	}
 }
 

@@ -89,7 +89,9 @@ func (s *server) serveStatistics(conn *transport.Conn) error {
 	if err := wire.ReadMessage(bufio.NewReader(conn), &query, trackerwire.MaxClientMessageSize); err != nil {
 		return err
 	}
-	return wire.WriteMessage(conn, &trackerpb.Statistics{HoldersByKey: s.countHolders(query.Keys)})
+	return wire.WriteMessage(conn, &trackerpb.Statistics{
+		HoldersByKey: s.countHolders(query.Keys), LateDeltas: s.lateDeltas.listBuiltDocuments(query.LateDeltaIds),
+	})
 }
 
 func (s *server) countHolders(encodedKeys []uint64) map[uint64]uint32 {

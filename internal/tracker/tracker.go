@@ -170,6 +170,7 @@ func newServer(config Config) (*server, error) {
 	s.usage = s.newUsageRelay()
 	s.table = sourcetable.New(sourcetable.Config{
 		ID: identity.ID(), Now: readClock, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Effects: s,
+		IsLateDelta: s.lateDeltas.hasSegment,
 	})
 	s.voter, err = quorum.OpenVoter(quorum.VoterConfig{
 		Directory: filepath.Join(config.StateDirectory, VoterDirectoryName), Swarm: swarm, Key: key,

@@ -49,7 +49,8 @@ func (s DeltaSegments) SumSizes() (size int64) {
 	return size
 }
 
-// LateDelta is the result of a package delta that an index lists as pending. It holds in every generation.
+// LateDelta is the result of a package delta that an index lists as pending. One with segments holds
+// in every generation, and an empty one until the next.
 type LateDelta struct {
 	ID DeltaID
 	// Segments have the keys of [DeriveLateKey]. It is zero if the origin has no such delta.
@@ -70,26 +71,28 @@ func (s *Swarm) SignLateDelta(signingKey ed25519.PrivateKey, result LateDelta) [
 
 // VerifyLateDelta decodes document and checks the signature of signingKey.
 func (s *Swarm) VerifyLateDelta(signingKey PublicKey, document []byte) (LateDelta, error) {
-	return openDocument(s, lateDeltaKind, signingKey, document, func(payload []byte) (LateDelta, error) {
-		input := decoder{data: payload}
-		var id [8]byte
-		input.readFixed("delta ID", id[:])
-		result := LateDelta{ID: DeltaID(binary.BigEndian.Uint64(id[:]))}
-		for segmentIndex := range result.Segments {
-			if segment := &result.Segments[segmentIndex]; input.readBool("segment flag") {
-				*segment = readContent(&input, &input)
-				segment.Key = DeriveLateKey(segment.SHA256)
-			}
-		}
-		return result, input.checkEnd()
-	})
+	return openDocument(s, lateDeltaKind, signingKey, document, decodeLateDelta)
 }
 
-// ReadLateDeltaID returns the ID in a signed [LateDelta], without verifying it.
-func ReadLateDeltaID(document []byte) (DeltaID, error) {
+// DecodeLateDelta is like [Swarm.VerifyLateDelta], but does not check the signature.
+func DecodeLateDelta(document []byte) (LateDelta, error) {
 	if len(document) <= ed25519.SignatureSize || len(document) > MaxLateDeltaSize {
-		return 0, fmt.Errorf("%w: size of a late delta: expected %d to %d, actual %d",
+		return LateDelta{}, fmt.Errorf("%w: size of a late delta: expected %d to %d, actual %d",
 			ErrMalformed, ed25519.SignatureSize+1, MaxLateDeltaSize, len(document))
 	}
-	return DeltaID(binary.BigEndian.Uint64(document)), nil
+	return decodeLateDelta(document[:len(document)-ed25519.SignatureSize])
+}
+
+func decodeLateDelta(payload []byte) (LateDelta, error) {
+	input := decoder{data: payload}
+	var id [8]byte
+	input.readFixed("delta ID", id[:])
+	result := LateDelta{ID: DeltaID(binary.BigEndian.Uint64(id[:]))}
+	for segmentIndex := range result.Segments {
+		if segment := &result.Segments[segmentIndex]; input.readBool("segment flag") {
+			*segment = readContent(&input, &input)
+			segment.Key = DeriveLateKey(segment.SHA256)
+		}
+	}
+	return result, input.checkEnd()
 }

@@ -20,9 +20,9 @@ func TestLateDeltaVerifiesOnlyUnchangedAndUsesNoPieceNumber(t *testing.T) {
 		expected := LateDelta{ID: DeriveDeltaID("path"), Segments: DeltaSegments{blob, blob, blob}}
 		document := swarm.SignLateDelta(key, expected)
 		actual, err := swarm.VerifyLateDelta(DerivePublicKey(key), document)
-		id, idErr := ReadLateDeltaID(document)
-		if err != nil || idErr != nil || actual != expected || id != expected.ID {
-			t.Errorf("expected %+v, actual %+v with ID %d and errors %v, %v", expected, actual, id, err, idErr)
+		decoded, decodeErr := DecodeLateDelta(document)
+		if err != nil || decodeErr != nil || actual != expected || decoded != expected {
+			t.Errorf("expected %+v, actual %+v and %+v with errors %v, %v", expected, actual, decoded, err, decodeErr)
 		}
 		for offset := range document {
 			corrupt := bytes.Clone(document)

@@ -130,23 +130,35 @@ func (b *Builder) DescribeDelta(pair Pair, format int) (index.Entry, error) {
 	return index.Entry{Path: name.Path(), ModTime: pair.Target.ModTime, Section: pair.Target.Section}, nil
 }
 
-// ListResultHashes maps the hash of each target to those of the segments of its results.
+// ListResultHashes returns the hashes of the segments of each result for one of targets.
 func (b *Builder) ListResultHashes(targets []index.Hash) (map[index.Hash][]index.Hash, error) {
 	if len(targets) == 0 {
 		return nil, nil
+	}
+	return b.HashResults(func(target index.Hash) bool { return slices.Contains(targets, target) }, nil)
+}
+
+// HashResults returns the hashes of the segments of each result whose target is selected. Unless sizes is nil, it
+// reads only the segments of those sizes.
+func (b *Builder) HashResults(isSelected func(index.Hash) bool, sizes []int64) (map[index.Hash][]index.Hash, error) {
+	hashSegment := func(content io.Reader, size int64) (index.Blob, error) {
+		if sizes != nil && !slices.Contains(sizes, size) {
+			return index.Blob{}, nil
+		}
+		return HashContent(content, size)
 	}
 	hashes := map[index.Hash][]index.Hash{}
 	files, err := os.ReadDir(b.config.Directory)
 	for _, file := range files {
 		targetText, _, _ := strings.Cut(file.Name(), "-")
 		target, _ := index.ParseHash(targetText)
-		if strings.Contains(file.Name(), ".") || !slices.Contains(targets, target) {
+		if strings.Contains(file.Name(), ".") || !isSelected(target) {
 			continue
 		}
 		// A publish may remove the file. The catalog then has its hashes.
-		segments, hashErr := hashResult(filepath.Join(b.config.Directory, file.Name()))
+		segments, hashErr := hashResult(filepath.Join(b.config.Directory, file.Name()), hashSegment)
 		if hashErr != nil && !errors.Is(hashErr, os.ErrNotExist) {
-			b.config.Logger.Warn("a delta of a withdrawn file is unreadable", "error", hashErr)
+			b.config.Logger.Warn("a delta is unreadable during a withdrawal", "error", hashErr)
 		}
 		for _, blob := range segments.ListBlobs() {
 			hashes[target] = append(hashes[target], blob.SHA256)
@@ -155,7 +167,7 @@ func (b *Builder) ListResultHashes(targets []index.Hash) (map[index.Hash][]index
 	return hashes, err
 }
 
-func hashResult(resultPath string) (index.DeltaSegments, error) {
+func hashResult(resultPath string, hashSegment ImportFunc) (index.DeltaSegments, error) {
 	result, err := os.Open(resultPath)
 	if err != nil {
 		return index.DeltaSegments{}, err
@@ -165,7 +177,7 @@ func hashResult(resultPath string) (index.DeltaSegments, error) {
 	if err != nil {
 		return index.DeltaSegments{}, err
 	}
-	return importSegments(result, info.Size(), HashContent)
+	return importSegments(result, info.Size(), hashSegment)
 }
 
 // verifyResult deletes the result of pair, and queues another build, unless its checksum is actual.

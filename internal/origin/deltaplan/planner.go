@@ -38,6 +38,8 @@ type Planner struct {
 	// A withdrawal outlasts the catalog's records, which are the only other link between them.
 	WithdrawnDeltasPath string
 	ReadRoster          func() index.Roster
+	// ListLateHashes returns the hashes that any origin has published for each of the pending entries at paths.
+	ListLateHashes func(paths []string) map[string][]index.Hash
 	// FetchHolderCounts estimates how many peers have each key.
 	FetchHolderCounts func(context.Context, []index.BlobKey) map[index.BlobKey]int
 	Logger            *slog.Logger

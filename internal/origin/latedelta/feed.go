@@ -1,7 +1,6 @@
 package latedelta
 
 import (
-	"bytes"
 	"context"
 	"sync"
 	"time"
@@ -91,7 +90,7 @@ func (p *Publisher) sendResults(ctx context.Context, tracker index.Tracker) erro
 			notify.SendSignal(answers)
 		}
 	})
-	sent, message := map[index.DeltaID][]byte{}, &trackerpb.LateDeltas{}
+	sent, message := map[index.DeltaID]uint64{}, &trackerpb.LateDeltas{}
 	for demandTime := (time.Time{}); ; {
 		interval := keepaliveInterval
 		if p.config.Builder.CountPending() > 0 {
@@ -116,8 +115,8 @@ func (p *Publisher) sendResults(ctx context.Context, tracker index.Tracker) erro
 	}
 }
 
-// takeUnsent returns as many documents that differ from those in sent as fit a message, and updates sent.
-func (p *Publisher) takeUnsent(sent map[index.DeltaID][]byte) (documents [][]byte) {
+// takeUnsent returns as many documents whose serials are not in sent as fit a message, and updates sent.
+func (p *Publisher) takeUnsent(sent map[index.DeltaID]uint64) (documents [][]byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for id := range sent {
@@ -126,9 +125,8 @@ func (p *Publisher) takeUnsent(sent map[index.DeltaID][]byte) (documents [][]byt
 		}
 	}
 	for id, delta := range p.deltas {
-		if len(documents) < trackerwire.MaxLateDeltaCount && !bytes.Equal(sent[id], delta.document) &&
-			delta.document != nil {
-			documents, sent[id] = append(documents, delta.document), delta.document
+		if len(documents) < trackerwire.MaxLateDeltaCount && sent[id] != delta.serial && delta.document != nil {
+			documents, sent[id] = append(documents, delta.document), delta.serial
 		}
 	}
 	return documents

@@ -56,6 +56,8 @@ type lateDelta struct {
 	// document is the last signed result, or nil. isAvailable is set if that names segments.
 	document    []byte
 	isAvailable bool
+	// serial is the value of documentCount for document. A tracker gets each, even a repeated one.
+	serial uint64
 	// rosterSequence is that of the roster under which the origin had no such delta. Zero requests another check.
 	rosterSequence uint64
 	// isCounted is set once OnPublish was called.
@@ -69,10 +71,15 @@ type Publisher struct {
 	passRequests chan struct{}
 	changes      notify.Broadcast
 
+	// historyMutex guards publishedHashes, the results of [Publisher.ListPublishedHashes].
+	historyMutex    sync.Mutex
+	publishedHashes map[string][]index.Hash
+
 	// mutex guards the fields below, and the elements of deltas except for their PendingDelta.
-	mutex      sync.Mutex
-	generation uint64
-	deltas     map[index.DeltaID]*lateDelta
+	mutex         sync.Mutex
+	generation    uint64
+	documentCount uint64
+	deltas        map[index.DeltaID]*lateDelta
 	// contents is the set of the hashes of the blobs in deltas.
 	contents map[index.Hash]bool
 	// waiterCounts holds the last answer of each tracker.
@@ -83,7 +90,7 @@ type Publisher struct {
 func New(config Config) *Publisher {
 	return &Publisher{
 		config: config, passRequests: make(chan struct{}, 1), contents: map[index.Hash]bool{},
-		waiterCounts: map[index.PublicKey]map[uint64]uint32{},
+		waiterCounts: map[index.PublicKey]map[uint64]uint32{}, publishedHashes: map[string][]index.Hash{},
 	}
 }
 
@@ -97,6 +104,7 @@ func (p *Publisher) SetPending(generation uint64, pending []deltaplan.PendingDel
 	for _, delta := range previous {
 		isCounted[delta.ID()] = delta.isCounted
 	}
+	isNewGeneration := generation != p.generation
 	p.generation, p.deltas, p.contents = generation, map[index.DeltaID]*lateDelta{}, map[index.Hash]bool{}
 	for _, delta := range pending {
 		id := index.DeriveDeltaID(delta.Path)
@@ -104,6 +112,9 @@ func (p *Publisher) SetPending(generation uint64, pending []deltaplan.PendingDel
 			p.deltas[id] = &lateDelta{PendingDelta: delta}
 		}
 		p.deltas[id].rosterSequence = 0
+		if isNewGeneration && !p.deltas[id].isAvailable {
+			p.deltas[id].document = nil // The trackers have dropped it, and the build is repeated.
+		}
 		for _, blob := range p.deltas[id].segments.ListBlobs() {
 			p.contents[blob.SHA256] = true
 		}
@@ -291,7 +302,8 @@ func (p *Publisher) signResults(results map[*lateDelta]index.DeltaSegments, rost
 				p.config.OnPublish(segments.SumSizes(), delta.Target.Size)
 			}
 		}
-		delta.document = p.config.Swarm.SignLateDelta(p.config.Key, result)
+		p.documentCount++
+		delta.document, delta.serial = p.config.Swarm.SignLateDelta(p.config.Key, result), p.documentCount
 		p.config.Logger.Debug("late delta signed", "path", delta.Target.Path, "size", result.Segments.SumSizes())
 	}
 }

@@ -1,4 +1,5 @@
 // Package latedelta learns from the tracker what has become of the package deltas that the index lists as pending.
+// It is the peer's one lookup of late deltas: by pending entry, by key, and for their protection.
 package latedelta
 
 import (
@@ -27,6 +28,10 @@ type Config struct {
 	Swarm   *index.Swarm
 	Catalog catalog.Reader
 	Logger  *slog.Logger
+	// Path names the file of the saved results.
+	Path string
+	// IsStored reports whether the store has complete content.
+	IsStored func(index.Hash) bool
 	// ReadState returns the newest signed state, or nil.
 	ReadState func() *index.SignedState
 	// SendQuery replaces the deltas for which the tracker sends results. It reports whether there is a tracker,
@@ -51,9 +56,16 @@ type Resolver struct {
 	// changes is notified when a result or answeredSerial changes.
 	changes notify.Broadcast
 
-	// mutex guards the fields below.
+	segments segmentTable
+	// saveMutex precedes mutex, and guards savedResultCount, the resultCount of the last write of the file.
+	saveMutex        sync.Mutex
+	savedResultCount uint64
+
+	// mutex guards the fields below. It may be taken inside a catalog transaction, so none starts while it is held.
 	mutex  sync.Mutex
 	deltas map[index.DeltaID]*pendingDelta
+	// resultCount counts the received results.
+	resultCount uint64
 	// sentSerial is that of the last query. answeredSerial is that of the last one that needs no further wait.
 	sentSerial, answeredSerial uint64
 	isQueryDue                 bool
@@ -63,9 +75,12 @@ type Resolver struct {
 	isUnsupported bool
 }
 
-// New returns a resolver without results.
+// New returns a resolver with the saved results.
 func New(config Config) *Resolver {
-	return &Resolver{config: config, deltas: map[index.DeltaID]*pendingDelta{}}
+	r := &Resolver{config: config, deltas: map[index.DeltaID]*pendingDelta{}}
+	r.segments.replaceResults(nil)
+	r.loadResults()
+	return r
 }
 
 // Resolve returns the segments of the delta that the origin has built for the pending entry, as files that only peers
@@ -90,24 +105,6 @@ func (r *Resolver) describeSegment(blob index.Blob) index.Entry {
 	return index.Entry{
 		Path: index.FormatObjectPath(blob.SHA256), Blob: blob, Generation: r.config.Catalog.Generation() + 1,
 	}
-}
-
-// LocateKey returns the location of a segment of a late delta that this peer has asked for.
-func (r *Resolver) LocateKey(key index.BlobKey) (index.Location, bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, delta := range r.deltas {
-		if delta.result == nil {
-			continue
-		}
-		for _, blob := range delta.result.Segments {
-			if blob.Size > 0 && blob.Key == key {
-				entry := r.describeSegment(blob)
-				return index.Location{Blob: blob, Paths: []string{entry.Path}, Generation: entry.Generation}, true
-			}
-		}
-	}
-	return index.Location{}, false
 }
 
 // FetchResults returns once Resolve knows what the tracker knows about the pending entries, or after answerTimeout.
@@ -236,7 +233,9 @@ func (r *Resolver) HandleResults(documents [][]byte, answeredSerial uint64) {
 	r.answeredSerial = max(r.answeredSerial, min(answeredSerial, r.sentSerial))
 	for _, result := range results {
 		if delta := r.deltas[result.ID]; delta != nil {
+			r.resultCount++
 			delta.result = &result
+			r.segments.addResult(&result)
 		}
 	}
 	if r.hasOmittedDeltas && len(results) > 0 {
@@ -244,14 +243,32 @@ func (r *Resolver) HandleResults(documents [][]byte, answeredSerial uint64) {
 	}
 }
 
-// HandleSwitch forgets the deltas that the new generation does not list as pending, and those that the origin did not
-// have, because each publish repeats the failed builds.
+// HandleSwitch forgets the deltas that the new generation does not list as pending, and the results that the origin
+// did not have, because each publish repeats the failed builds.
 func (r *Resolver) HandleSwitch() {
+	// The catalog is read without mutex, because readers call Resolve inside their transactions.
+	r.mutex.Lock()
+	deltas := maps.Clone(r.deltas)
+	r.mutex.Unlock()
+	maps.DeleteFunc(deltas, func(_ index.DeltaID, delta *pendingDelta) bool { return r.mayBePending(delta.path) })
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	maps.DeleteFunc(r.deltas, func(_ index.DeltaID, delta *pendingDelta) bool {
-		record, isFound, _ := r.config.Catalog.Lookup(delta.path)
-		isPending := isFound && !record.Retired && deltapath.IsPending(record.Entry)
-		return delta.waiterCount == 0 && (!isPending || delta.result != nil && delta.result.Segments.SumSizes() == 0)
-	})
+	for id, delta := range r.deltas {
+		isEmpty := delta.result != nil && delta.result.Segments.SumSizes() == 0
+		switch isObsolete := deltas[id] == delta; {
+		case delta.waiterCount == 0 && (isObsolete || isEmpty):
+			delete(r.deltas, id)
+		case isEmpty && !isObsolete:
+			delta.result, delta.serial = nil, 0
+			r.scheduleQuery()
+		}
+	}
+	r.segments.replaceResults(r.deltas)
+}
+
+// mayBePending is false if the catalog shows that its generation has no pending entry at path.
+func (r *Resolver) mayBePending(path string) bool {
+	record, isFound, err := r.config.Catalog.Lookup(path)
+	return err != nil || r.config.Catalog.Generation() == 0 ||
+		isFound && !record.Retired && deltapath.IsPending(record.Entry)
 }

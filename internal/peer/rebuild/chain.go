@@ -64,6 +64,8 @@ type LateDeltas interface {
 	FetchResults(ctx context.Context, pending []index.Entry)
 	// WaitForAny returns once Resolve knows one of pending, or ctx ends.
 	WaitForAny(ctx context.Context, pending []index.Entry)
+	// SaveResults makes the results that Resolve has returned durable.
+	SaveResults() error
 }
 
 // findChain returns the cheapest chain that yields form and is smaller than the package at location.

@@ -127,6 +127,9 @@ func (j *job) finishPlainForm() error {
 			err = download.retainFile()
 		}
 	}
+	if err == nil && j.plan.HasLateDelta {
+		err = r.config.LateDeltas.SaveResults()
+	}
 	if err != nil {
 		j.reportFailure(err)
 		return j.abandonPlainForm()

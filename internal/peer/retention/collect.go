@@ -99,9 +99,7 @@ func (p *Policy) removeExpired(ctx context.Context) error {
 				expiredHashes = append(expiredHashes, blob.SHA256)
 			}
 		case blob.Key == index.DeriveLateKey(blob.SHA256):
-			if _, isPending := p.config.LocateLateDelta(blob.Key); !isPending {
-				expiredHashes = append(expiredHashes, blob.SHA256)
-			}
+			expiredHashes = append(expiredHashes, blob.SHA256) // No generation has given it a number.
 		case blob.Key.IsNumbered() && lacksRetired:
 			retentionErr = errRetirementUnknown
 		case blob.Key.IsNumbered():

@@ -43,8 +43,9 @@ type Config struct {
 	FetchEntry func(context.Context, index.Entry) error
 	// OpenObject fetches a retired list.
 	OpenObject catalog.FetchFunc
-	// LocateLateDelta finds the late deltas of the current generation.
-	LocateLateDelta func(index.BlobKey) (index.Location, bool)
+	// IsLateDelta reports whether content is a late delta of the current generation. The store's rules for
+	// IsProtected apply.
+	IsLateDelta func(index.Hash) bool
 }
 
 // Policy applies the retention rules to one store. It is safe for concurrent use.
@@ -90,8 +91,14 @@ func (p *Policy) Run(ctx context.Context) {
 // InRelease was last served, or a retained one whose InRelease was served. Only a lowered size limit evicts it.
 func (p *Policy) IsProtected(contentHash index.Hash) bool {
 	// The incoming generation is read first, so that a concurrent commit cannot hide it.
-	return p.mayBeIncoming(contentHash) || p.config.Catalog.IsLive(contentHash) || p.mayBeServed(contentHash) ||
+	return p.mayBeIncoming(contentHash) || p.isCurrent(contentHash) || p.mayBeServed(contentHash) ||
 		p.config.Switcher.IsReplicatedObject(contentHash)
+}
+
+// isCurrent reports whether content belongs to the current generation. The late deltas are read first, because a
+// switch moves them to the catalog.
+func (p *Policy) isCurrent(contentHash index.Hash) bool {
+	return p.config.IsLateDelta(contentHash) || p.config.Catalog.IsLive(contentHash)
 }
 
 func (p *Policy) mayBeIncoming(contentHash index.Hash) bool {

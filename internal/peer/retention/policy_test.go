@@ -37,6 +37,7 @@ func newFixture(t *testing.T) *fixture {
 		Local: f.archive.OpenLocalState(), Catalog: peertest.OpenCatalog(t), Switcher: f,
 		Logger: slog.New(slog.DiscardHandler), OpenObject: f.archive.OpenObject,
 		RetainedGenerations: func() uint64 { return 2 },
+		IsLateDelta:         func(index.Hash) bool { return false },
 		FetchEntry: func(_ context.Context, entry index.Entry) error {
 			return f.archive.StoreBlob(f.config.Store, entry.Blob)
 		},

@@ -42,7 +42,7 @@ func (p *Policy) isPackage(contentHash index.Hash) bool {
 // isKnownLive is [Policy.IsProtected] without the content that a generation that is not yet staged may contain.
 func (p *Policy) isKnownLive(contentHash index.Hash) bool {
 	staged, isStaged := p.config.Switcher.Staged()
-	return isStaged && staged.IsLive(contentHash) || p.config.Catalog.IsLive(contentHash) || p.mayBeServed(contentHash)
+	return isStaged && staged.IsLive(contentHash) || p.isCurrent(contentHash) || p.mayBeServed(contentHash)
 }
 
 func (p *Policy) shrinkStore() error {

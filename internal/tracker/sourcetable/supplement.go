@@ -131,9 +131,11 @@ func (t *Table) takeSupplement(request discovery.FileRequest) bool {
 	return true
 }
 
-// isPlausible reports whether the requested pieces have published numbers. Other requests never change the budget.
+// isPlausible reports whether the requested pieces have published numbers, or are those of a late delta.
+// Other requests never change the budget.
 func (t *Table) isPlausible(request discovery.FileRequest) bool {
 	pieceCount := index.Blob{Size: request.Size}.PieceCount()
 	limit := t.published.NextPieceNumber
-	return request.Key.IsNumbered() && (limit == 0 || request.Key+index.BlobKey(pieceCount) <= limit)
+	return request.Key.IsNumbered() && (limit == 0 || request.Key+index.BlobKey(pieceCount) <= limit) ||
+		t.config.IsLateDelta != nil && t.config.IsLateDelta(request.Key, request.Size)
 }

@@ -30,6 +30,19 @@ func FetchHolderCounts(
 	return convertCounts[index.BlobKey](statistics.GetHoldersByKey()), err
 }
 
+// FetchBuiltLateDeltas returns the unverified results with segments that tracker has received for ids, which has at
+// most trackerwire.MaxLateDeltaCount elements. A tracker of release 0.3.0 returns none.
+func FetchBuiltLateDeltas(
+	ctx context.Context, identity *transport.Identity, tracker index.Tracker, ids []index.DeltaID,
+) ([][]byte, error) {
+	query := &trackerpb.HolderQuery{}
+	for _, id := range ids {
+		query.LateDeltaIds = append(query.LateDeltaIds, uint64(id))
+	}
+	statistics, err := fetchStatistics(ctx, identity, tracker, query)
+	return statistics.GetLateDeltas(), err
+}
+
 func convertCounts[Key ~uint64](encoded map[uint64]uint32) map[Key]int {
 	counts := map[Key]int{}
 	for key, count := range encoded {

@@ -1157,7 +1157,9 @@ type Statistics struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	PeersByGeneration map[uint64]uint32      `protobuf:"bytes,1,rep,name=peers_by_generation,json=peersByGeneration,proto3" json:"peers_by_generation,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The size of the holder sample of each queried key that has a holder.
-	HoldersByKey  map[uint64]uint32 `protobuf:"bytes,2,rep,name=holders_by_key,json=holdersByKey,proto3" json:"holders_by_key,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	HoldersByKey map[uint64]uint32 `protobuf:"bytes,2,rep,name=holders_by_key,json=holdersByKey,proto3" json:"holders_by_key,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The signed results with segments that the tracker has received for late_delta_ids, also replaced ones.
+	LateDeltas    [][]byte `protobuf:"bytes,3,rep,name=late_deltas,json=lateDeltas,proto3" json:"late_deltas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1206,9 +1208,17 @@ func (x *Statistics) GetHoldersByKey() map[uint64]uint32 {
 	return nil
 }
 
+func (x *Statistics) GetLateDeltas() [][]byte {
+	if x != nil {
+		return x.LateDeltas
+	}
+	return nil
+}
+
 type HolderQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          []uint64               `protobuf:"varint,1,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	LateDeltaIds  []uint64               `protobuf:"fixed64,2,rep,packed,name=late_delta_ids,json=lateDeltaIds,proto3" json:"late_delta_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1246,6 +1256,13 @@ func (*HolderQuery) Descriptor() ([]byte, []int) {
 func (x *HolderQuery) GetKeys() []uint64 {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *HolderQuery) GetLateDeltaIds() []uint64 {
+	if x != nil {
+		return x.LateDeltaIds
 	}
 	return nil
 }
@@ -1948,19 +1965,22 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"uploadRate\"7\n" +
 	"\vMemberships\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x04R\x04keys\x12\x14\n" +
-	"\x05flags\x18\x02 \x01(\fR\x05flags\"\xce\x02\n" +
+	"\x05flags\x18\x02 \x01(\fR\x05flags\"\xef\x02\n" +
 	"\n" +
 	"Statistics\x12c\n" +
 	"\x13peers_by_generation\x18\x01 \x03(\v23.pkgswarm.tracker.Statistics.PeersByGenerationEntryR\x11peersByGeneration\x12T\n" +
-	"\x0eholders_by_key\x18\x02 \x03(\v2..pkgswarm.tracker.Statistics.HoldersByKeyEntryR\fholdersByKey\x1aD\n" +
+	"\x0eholders_by_key\x18\x02 \x03(\v2..pkgswarm.tracker.Statistics.HoldersByKeyEntryR\fholdersByKey\x12\x1f\n" +
+	"\vlate_deltas\x18\x03 \x03(\fR\n" +
+	"lateDeltas\x1aD\n" +
 	"\x16PeersByGenerationEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a?\n" +
 	"\x11HoldersByKeyEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"!\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"G\n" +
 	"\vHolderQuery\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\x04R\x04keys\":\n" +
+	"\x04keys\x18\x01 \x03(\x04R\x04keys\x12$\n" +
+	"\x0elate_delta_ids\x18\x02 \x03(\x06R\flateDeltaIds\":\n" +
 	"\x0eLateDeltaQuery\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\"|\n" +
