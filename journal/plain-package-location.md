@@ -14,3 +14,6 @@ The hook after dpkg makes one call of `dpkg-query` and one of `rm`. It compares 
 
 A run that keeps its downloads gets no new plain package, but reuses a saved one. Otherwise the usual repair of an
 interrupted `apt upgrade`, `apt-get --fix-broken install`, would need a network.
+
+The syncs cost nothing measurable on a loaded virtual machine. In 4 alternating runs until dpkg starts, 10 packages of 1 MB took
+0.30 to 0.42 s (0.3.0: 0.30 to 0.54), and 100 took 1.1 to 1.7 s (1.3 to 1.4). A rotating disk was not measured.

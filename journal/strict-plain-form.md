@@ -26,3 +26,10 @@ corrected list, and the new method requires the line.
 
 `apt-cache madison` knows them exactly, but needs a process for each package, and the running apt's options.
 The method reads the `Packages` lists instead: only those that do not vouch for the form, and each once.
+
+| Until dpkg starts, 4 alternating runs on a loaded host | 0.3.0 | Now |
+|---|---|---|
+| 10 packages, beside a list of 63,000 | 0.36 to 0.95 s | 0.61 to 2.3 s |
+| 100 packages, beside a list of 630,000 (510 MB) | 0.95 to 1.7 s | 2.5 to 3.0 s |
+
+That is about 0.14 s for a list of Debian's size. `list-plain-hashes` took 1.1 to 2.2 s for 100 packages, and 1.6 to 2.2 s before.

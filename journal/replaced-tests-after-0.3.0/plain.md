@@ -12,3 +12,5 @@ Two rules changed: `apt-get` gets plain packages only with `APT::Keep-Downloaded
 | `plain/interrupted-dpkg-is-repaired-offline.py` | New: the variant `--apt-get`, and `--withdrawn` expects the file's deletion. | Stricter |
 | `plain/other-requests-get-published-file.py` | New: the default of `apt-get`, and `-o Dir=`. | Stricter |
 | `history/` | The recorder maps the new name to apt's, and lists `archives/partial`. The rule "a plain package is deleted after dpkg" checks both directories, and its planted violation is in the new one. | The rule would otherwise always hold. |
+| `index/latedelta_test.go` | It compares the whole result of `DecodeLateDelta` instead of the ID. | That function replaces `ReadLateDeltaID`. |
+| `retention/policy_test.go` | The fixture sets `IsLateDelta`. | The policy now calls it for all content. |
