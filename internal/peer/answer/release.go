@@ -61,7 +61,7 @@ func (a *Archive) openRelease(ctx context.Context, request aptprotocol.Request) 
 	if err := a.checkReleaseDate(ctx, resolved.Entry, mirrorDate); err != nil {
 		return nil, err
 	}
-	if resolved.ShownGeneration > a.Local.State().ServedGeneration {
+	if !a.Local.State().IsServed(resolved.ShownGeneration) {
 		// The generation's files must stay protected after a crash.
 		if err := a.Local.Update(func(state *localstate.State) {
 			state.RecordServedGeneration(resolved.ShownGeneration)

@@ -26,13 +26,19 @@ func (h *ServedHistory) Intersects(first, end uint64) bool {
 // RecordServedGeneration records that a client is about to get a release file of generation.
 func (s *State) RecordServedGeneration(generation uint64) {
 	s.BoundServedHistory(generation)
-	if generation > s.ServedGeneration {
-		s.ServedGeneration = generation
+	s.ServedGeneration = max(s.ServedGeneration, generation)
+	// A slow response may end after one of a later generation.
+	if position, isListed := slices.BinarySearch(s.ServedHistory.Generations, generation); !isListed {
 		s.ServedHistory = &ServedHistory{
 			UnknownUpTo: s.ServedHistory.UnknownUpTo,
-			Generations: append(slices.Clip(s.ServedHistory.Generations), generation),
+			Generations: slices.Insert(slices.Clip(s.ServedHistory.Generations), position, generation),
 		}
 	}
+}
+
+// IsServed reports whether [State.RecordServedGeneration] is unnecessary for generation.
+func (s *State) IsServed(generation uint64) bool {
+	return generation <= s.ServedGeneration && s.ServedHistory.Intersects(generation, generation+1)
 }
 
 // BoundServedHistory records that a lost history has no generation above highestGeneration.
