@@ -16,6 +16,8 @@ import (
 const querySettings = `Dir::Cache::pkgcache ""; Dir::Cache::srcpkgcache ""; Dir::Log "/dev/null";
 Debug::NoLocking "true";
 #clear AptCli::Hooks;
+#clear APT::Install::Pre-Invoke;
+#clear APT::Install::Post-Invoke-Success;
 `
 
 // upgradeArguments makes apt-get print what "apt full-upgrade" would download.
@@ -62,6 +64,10 @@ func (s System) ListIndexTargets(ctx context.Context) ([]IndexTarget, error) {
 func (s System) ListUpgradeURIs(ctx context.Context, listsPath, archivesPath string) ([]string, error) {
 	arguments := slices.Concat(upgradeArguments,
 		[]string{"--option=Dir::State::lists=" + listsPath, "--option=Dir::Cache::archives=" + archivesPath})
+	// apt starts a method only for its capabilities. A launcher's path may be valid only inside the system's root.
+	for _, method := range launchedMethods {
+		arguments = append(arguments, "--option="+formatMethodKey(method.scheme)+"="+method.scheme)
+	}
 	// apt includes every phased update if "ischroot -t" succeeds. It also does if it may not inspect process 1,
 	// which root's apt may.
 	if detection := exec.CommandContext(ctx, "ischroot"); detection.Run() != nil &&
@@ -93,8 +99,12 @@ func (s System) runQuery(ctx context.Context, program string, arguments ...strin
 	contents := []string{querySettings}
 	if s.Root != "/" {
 		command.Env = append(command.Env, "APT_CONFIG=/proc/self/fd/4")
-		const rootFormat = "Dir \"%s/\"; Dir::State::status \"%s\";\n"
-		contents = append(contents, fmt.Sprintf(rootFormat, s.Root, s.resolvePath(dpkgStatusPath)))
+		rootLine, err := encodeSetting("Dir", s.Root+"/")
+		if err != nil {
+			return nil, err
+		}
+		statusLine, _ := encodeSetting("Dir::State::status", s.resolvePath(dpkgStatusPath)) // The root is valid.
+		contents = append(contents, rootLine+statusLine)
 	}
 	for _, content := range contents {
 		descriptor, err := unix.MemfdCreate("apt.conf", unix.MFD_CLOEXEC)

@@ -115,7 +115,7 @@ func (m *method) requestFromChild(d *download) {
 // classifyChildResult is like [download.classifyResult], but also finds the failures that may be repeated.
 func (m *method) classifyChildResult(d *download) event {
 	result := d.classifyResult(d.childResult)
-	if d.state == stateAtServer && d.childResult.LookupValue("FailReason") == "HttpError503" {
+	if d.state == stateAtServer && isServerBusy(d.childResult) {
 		d.busyCount++
 		if _, isAllowed := m.retryPolicy.ComputeDelay(d.busyCount); isAllowed {
 			return eventBusy
@@ -125,6 +125,13 @@ func (m *method) classifyChildResult(d *download) event {
 		return eventOutage
 	}
 	return result
+}
+
+// isServerBusy reports whether result is for status 503. If that has a body and Retry-After, apt 3 gives it the
+// reason of every transient status.
+func isServerBusy(result child.Message) bool {
+	reason := result.LookupValue("FailReason")
+	return reason == "HttpError503" || reason == "TooManyRequests"
 }
 
 // reportDone reports the file of the peer, or else that of apt's own method, unless it is withdrawn or held by now.

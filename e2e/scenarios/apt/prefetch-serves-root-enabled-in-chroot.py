@@ -4,7 +4,6 @@
 Trigger: `apt enable` ran inside that root, so its settings name methods that the peer's apt does not find.
 Expected: the peer prefetches the upgrade. The control's root is not enabled.
 """
-# expected-failure: The method driver
 from lib import IS_CONTROL
 
 from lib.check import run_check, wait_until
