@@ -14,7 +14,6 @@ import (
 	"pkgswarm/internal/cli/swarmfetch"
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
-	"pkgswarm/internal/transfer/mirror"
 )
 
 func newJoinCommand() *cobra.Command {
@@ -23,7 +22,8 @@ func newJoinCommand() *cobra.Command {
 		Use:   "join URL",
 		Short: "Install the swarm.toml of the origin at URL, start the peer, and make apt use it",
 		Long: `Install the swarm.toml of the origin at URL, start the package's peer, and run
-"apt enable". For an http URL, give --root-key, or confirm the key that is shown.
+"apt enable". For an http URL, give --root-key, or confirm the key that is shown;
+a tracker must be reachable.
 One of apt's sources must already be the swarm's archive: no source or key is added.
 With --name, the machine gets a further archive, which has its own peer.`,
 		Args: cobra.ExactArgs(1),
@@ -38,18 +38,28 @@ With --name, the machine gets a further archive, which has its own peer.`,
 				return fmt.Errorf("--root-key: expected the value of root-key in swarm.toml: %w", err)
 			}
 		}
-		if err := mirror.CheckPublicURL(arguments[0]); err != nil {
+		if err := index.CheckPublicURL(arguments[0]); err != nil {
 			return err
 		}
 		originURL, _ := url.Parse(arguments[0])
-		swarm, err := swarmfetch.FetchSwarm(command.Context(), originURL, expectedKey)
+		swarm, state, err := swarmfetch.FetchSwarm(command.Context(), originURL, expectedKey)
 		if err != nil {
 			return err
 		}
-		if expectedKey == nil && originURL.Scheme != "https" {
+		if originURL.Scheme == "https" {
+			return joinSwarm(command, options, swarm)
+		}
+		// The key is confirmed first, so that only a trusted roster names the addresses to dial.
+		if expectedKey == nil {
 			if err := confirmRootKey(command, swarm); err != nil {
 				return err
 			}
+		}
+		if isCreationTimeConfirmed, err := swarmfetch.ConfirmSwarm(command.Context(), swarm, state); err != nil {
+			return err
+		} else if !isCreationTimeConfirmed {
+			command.PrintErrln("warning: trackers of release 0.3.0 cannot confirm the swarm's creation time; " +
+				"do not restore an origin from this machine's swarm.toml")
 		}
 		return joinSwarm(command, options, swarm)
 	}

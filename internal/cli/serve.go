@@ -24,7 +24,6 @@ import (
 	"pkgswarm/internal/origin"
 	"pkgswarm/internal/origin/upstream"
 	"pkgswarm/internal/tracker"
-	"pkgswarm/internal/transfer/mirror"
 )
 
 // serveTrackerDirectoryName is the state directory of the tracker of serve, inside that of its origin.
@@ -83,10 +82,10 @@ func addServeFlags(command *cobra.Command) *serveSettings {
 
 // checkValues also removes the upstream URL's final slash.
 func (s *serveSettings) checkValues() error {
-	if err := mirror.CheckPublicURL(s.upstream.URL); err != nil {
+	if err := index.CheckPublicURL(s.upstream.URL); err != nil {
 		return config.ValueError{Key: "upstream", Value: "URL", Reason: err.Error()}
 	}
-	if err := mirror.CheckPublicURL(s.originURL); err != nil && s.originURL != "" {
+	if err := index.CheckPublicURL(s.originURL); err != nil && s.originURL != "" {
 		return config.ValueError{Key: "origin", Value: "URL", Reason: err.Error()}
 	}
 	s.upstream.URL = strings.TrimRight(s.upstream.URL, "/")

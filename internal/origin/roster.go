@@ -102,7 +102,7 @@ func (o *origin) applyRosterChange(ctx context.Context, change RosterChange) (Ro
 		return RosterResult{}, err
 	}
 	result.Paths = o.lookupPaths(slices.Concat(result.Withdrawn, result.Restored))
-	// editRoster has read a majority for a change of the voters, possibly with voters that are catching up.
+	// For a change of the voters, editRoster has read one of each majority, possibly one that is catching up.
 	isConfirmed := exchange.HasMajority || !slices.Equal(listVoterKeys(o.states.Roster()), listVoterKeys(result.Roster))
 	previous := o.states.Roster()
 	if err = o.announceRoster(ctx, &result, isConfirmed, exchangeErr == nil); err == nil {
@@ -175,14 +175,13 @@ func listAssignedSettings(change RosterChange, result RosterResult) (settings []
 	return settings
 }
 
-// checkVoterChange also requires a surviving majority of the current voters, from which new ones catch up.
+// checkVoterChange also requires enough surviving voters, from which new ones catch up.
 func (o *origin) checkVoterChange(ctx context.Context, current *index.SignedState, next index.Roster) error {
 	if err := quorum.CheckVoterChange(current.Roster.Trackers, next.Trackers); err != nil {
 		return err
 	}
 	if err := o.proposer.CheckVotesSurvive(ctx, current, next.Trackers); err != nil {
-		return fmt.Errorf("a majority of the voting trackers must stay in the roster, run and have their votes: %w",
-			err)
+		return fmt.Errorf("too few of the voting trackers stay in the roster, run and have their votes: %w", err)
 	}
 	return nil
 }

@@ -48,6 +48,5 @@ func (c *catchUp) handleResponse(sent message, response response, _ highWaterMar
 }
 
 func (c *catchUp) isFinished() bool {
-	return c.voterCount == 1 || c.hasStableRound ||
-		c.initialized.countVoters() > c.voterCount-computeMajority(c.voterCount)
+	return c.voterCount == 1 || c.hasStableRound || c.initialized.intersectsEveryMajority(c.voterCount)
 }

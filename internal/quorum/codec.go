@@ -3,7 +3,6 @@ package quorum
 import (
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"pkgswarm/internal/format/index"
@@ -18,8 +17,6 @@ const (
 	MaxObjectsSize = 4 << 30
 	// maxMessageSize fits two states and MaxObjectCount object descriptions.
 	maxMessageSize = 1 << 20
-	// maxCounter is the highest generation or piece number that a head can encode.
-	maxCounter = math.MaxInt64
 )
 
 // payload is the content of a proposal, which the state machines do not inspect.
@@ -95,7 +92,7 @@ func decodeProposal(swarm *index.Swarm, encoded *quorumpb.Proposal) (proposal, p
 	if state.Head == nil {
 		return proposal{}, payload{}, errors.New("proposal has no head")
 	}
-	if encoded.Ballot < state.Head.Generation || encoded.Ballot > maxCounter {
+	if encoded.Ballot < state.Head.Generation {
 		return proposal{}, payload{}, fmt.Errorf("ballot %d is invalid for generation %d",
 			encoded.Ballot, state.Head.Generation)
 	}
@@ -154,8 +151,7 @@ func decodeRequest(swarm *index.Swarm, encoded *quorumpb.Request) (decoded reque
 		decoded = request{
 			kind: reserveRequest, reservation: reservation, parentBallot: action.Reserve.GetParentBallot(),
 		}
-		if max(reservation.Generation, reservation.NextPieceNumber) > maxCounter ||
-			reservation.FirstPieceNumber > reservation.NextPieceNumber {
+		if reservation.FirstPieceNumber > reservation.NextPieceNumber {
 			err = fmt.Errorf("reservation %+v is out of range", reservation)
 		}
 	case *quorumpb.Request_Accept:

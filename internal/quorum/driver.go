@@ -114,6 +114,9 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 			delay = time.Duration(max(0, phaseIndex-uncontendedPhaseCount)) * rand.N(preemptionJitter)
 		}
 		for _, sent := range messages {
+			if err := sent.checkLimit(computeEpochLimit(d.states.State())); err != nil {
+				return err
+			}
 			pendingCount++
 			content := d.payloads[sent.proposal.generation]
 			mayCatchUp := caughtUp&selectVoter(sent.voterIndex) == 0
@@ -181,6 +184,7 @@ func (d *driver) deliverMessage(ctx context.Context, voter index.Tracker, sent m
 	result.err = wrapTrackerError(voter, retryCall(ctx, maxVoteRetryDelay, func() error {
 		err := d.useStream(d.lifetime, ctx, voter, func(active *stream) (err error) {
 			result.response, result.content, err = d.requestVote(active, sent.request, content, d.writeObject)
+			result.response.clampVotes(computeEpochLimit(d.states.State()))
 			return err
 		})
 		if err == nil && !result.response.voting && !sent.acceptsNonVoting {

@@ -22,6 +22,11 @@ func (s voterSet) countVoters() int { return bits.OnesCount8(uint8(s)) }
 
 func computeMajority(voterCount int) int { return voterCount/2 + 1 }
 
+// intersectsEveryMajority reports whether each majority of voterCount voters includes a member of s.
+func (s voterSet) intersectsEveryMajority(voterCount int) bool {
+	return s.countVoters() > voterCount-computeMajority(voterCount)
+}
+
 // findTracker returns the index of the tracker with key, or -1.
 func findTracker(trackers []index.Tracker, key index.PublicKey) int {
 	return slices.IndexFunc(trackers, func(tracker index.Tracker) bool { return tracker.PublicKey == key })
@@ -35,8 +40,8 @@ func checkVoterCount(voterCount int) error {
 }
 
 // CheckVoterChange returns an error unless a roster with nextTrackers can safely
-// follow one with currentTrackers. One roster may either add voters or replace
-// a minority of them. A voter is identified by its key.
+// follow one with currentTrackers. One roster may add voters, replace a minority
+// of them, or remove one of an even number. A voter is identified by its key.
 func CheckVoterChange(currentTrackers, nextTrackers []index.Tracker) error {
 	current, next := index.Roster{Trackers: currentTrackers}.Voters(), index.Roster{Trackers: nextTrackers}.Voters()
 	if err := checkVoterCount(len(next)); err != nil {
@@ -48,7 +53,9 @@ func CheckVoterChange(currentTrackers, nextTrackers []index.Tracker) error {
 			removedCount++
 		}
 	}
-	if removedCount > 0 && len(next) != len(current) {
+	// Without one voter, each majority of an even number is still a majority of the others.
+	isSafeRemoval := len(current)%2 == 0 && len(next) == len(current)-1
+	if removedCount > 0 && len(next) != len(current) && !isSafeRemoval {
 		return fmt.Errorf("removing a voting tracker would change their number from %d to %d: "+
 			"replace it with another instead", len(current), len(next))
 	}

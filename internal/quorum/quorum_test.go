@@ -371,8 +371,9 @@ func TestCheckVoterChange(t *testing.T) {
 	}
 	for change, expectedValid := range map[string]bool{
 		"abc cbaX": true, "abc abd": true, "abcD Abcd": true, "a b": true, "a abc": true, "abc abcde": true,
-		"abcde abcfg": true,
-		"abc ade":     false, "abcde abfgh": false, "abcde abc": false, "abc abC": false,
+		"abcde abcfg": true, "ab ac": true, "ab a": true, "abcd abc": true,
+		"ab c": false, "abcd abe": false, "abcd ab": false,
+		"abc ade": false, "abcde abfgh": false, "abcde abc": false, "abc abC": false,
 		"abc abdef": false, "a A": false,
 		"abcde abcdefg": false,
 	} {

@@ -99,12 +99,15 @@ func (v *Voter) serveAction(active *stream, clientKey index.PublicKey, encoded *
 		response := v.describeExchange()
 		response.Countersignature = v.countersignWithdrawals(encoded.WithdrawalDigest, clientKey, response.CatchingUp)
 		response.UnmergedStates = v.states.EncodeUnmerged()
+		response.CreationUnixMilliseconds = v.config.Swarm.CreationTime().UnixMilli()
 		if forked := v.states.ConflictingState(); forked != nil && forked.Certificate.SigningKey == clientKey {
 			// The origin must see both heads to stop publishing.
 			response.UnmergedStates = append(response.UnmergedStates, forked.Encode())
 		}
 		return v.writeResponse(active, response)
 	}
+	// This read precedes the authorization, so that a revoked key never gets the limit of its successor.
+	limit := computeEpochLimit(v.State())
 	if err := v.authorizeAction(clientKey); err != nil {
 		return err
 	}
@@ -113,6 +116,9 @@ func (v *Voter) serveAction(active *stream, clientKey index.PublicKey, encoded *
 	}
 	request, content, err := decodeRequest(v.config.Swarm, encoded)
 	if err != nil {
+		return err
+	}
+	if err := request.checkLimit(limit); err != nil {
 		return err
 	}
 	v.applyRoster()

@@ -23,6 +23,8 @@ type StateAnswer struct {
 	MayBeRestored bool
 	// PeerWait is the time until the tracker has heard from its peers since its start.
 	PeerWait time.Duration
+	// CreationTime is that of the tracker's swarm file, or zero for a tracker of release 0.3.0.
+	CreationTime time.Time
 }
 
 // QueryState asks tracker for the states that a node at version lacks. It sends no state, and needs no known key.
@@ -47,7 +49,12 @@ func QueryState(
 	if response.Error != "" {
 		return StateAnswer{}, errors.New(response.Error)
 	}
+	var creationTime time.Time
+	if response.CreationUnixMilliseconds != 0 {
+		creationTime = time.UnixMilli(response.CreationUnixMilliseconds)
+	}
 	return StateAnswer{
+		CreationTime:       creationTime,
 		EncodedState:       response.State,
 		UnmergedStates:     response.UnmergedStates[:min(len(response.UnmergedStates), index.MaxUnmergedCount)],
 		HasVotes:           !response.CatchingUp || response.AcceptedGeneration > 0,

@@ -106,10 +106,14 @@ func (v *Voter) runCatchUp(ctx context.Context, voters []index.Tracker, selfInde
 		return err
 	}
 	v.hasCaughtUpAlone.Store(len(voters) == 1)
-	if _, err := v.updateAcceptor(content, func(next *acceptor) { next.finishCatchUp(running.collected) }); err != nil {
+	_, err := v.updateAcceptor(content, func(next *acceptor) {
+		next.finishCatchUp(running.collected)
+		next.clampVotes(computeEpochLimit(v.State()))
+	})
+	if err != nil {
 		return err
 	}
-	if driver.continuousVoters.countVoters() > len(voters)-computeMajority(len(voters)) {
+	if driver.continuousVoters.intersectsEveryMajority(len(voters)) {
 		v.continuity.confirmContinuity()
 	}
 	v.config.Logger.Info("tracker caught up and votes", "accepted_generation", content.state.Version().Generation)

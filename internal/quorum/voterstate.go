@@ -6,10 +6,12 @@ import (
 	"pkgswarm/internal/format/index"
 )
 
-// voterStateQuery is the state machine that finishes when a majority of voters has answered from a non-empty disk.
+// voterStateQuery is the state machine that finishes when the answers from non-empty disks intersect every majority.
 type voterStateQuery struct {
 	voterCount         int
 	asked, initialized voterSet
+	// addsVoters requires a whole majority, without which the new voters could not catch up.
+	addsVoters bool
 }
 
 func (q *voterStateQuery) startMachine() []message {
@@ -24,18 +26,21 @@ func (q *voterStateQuery) handleResponse(sent message, response response, _ high
 }
 
 func (q *voterStateQuery) isFinished() bool {
-	return q.voterCount == 1 || q.initialized.countVoters() >= computeMajority(q.voterCount)
+	if q.addsVoters && q.voterCount > 1 {
+		return q.initialized.countVoters() >= computeMajority(q.voterCount)
+	}
+	return q.voterCount == 1 || q.initialized.intersectsEveryMajority(q.voterCount)
 }
 
-// CheckVotesSurvive returns an error wrapping [ErrNoMajority] unless a majority of
-// the current voters stays in nextTrackers and answers with its stored votes. Voters
+// CheckVotesSurvive returns an error wrapping [ErrNoMajority] unless half of the current voters, or for
+// an addition a majority, stay in nextTrackers and answer with their stored votes. Voters
 // that are catching up count: after a restart they wait for a lost voter, so only
 // its replacement lets them vote again. The only voter may always be replaced.
 func (p *Proposer) CheckVotesSurvive(
 	ctx context.Context, current *index.SignedState, nextTrackers []index.Tracker,
 ) error {
 	voters, nextVoters := p.states.mergeState(current).Roster.Voters(), index.Roster{Trackers: nextTrackers}.Voters()
-	query := voterStateQuery{voterCount: len(voters)}
+	query := voterStateQuery{voterCount: len(voters), addsVoters: len(nextVoters) > len(voters)}
 	for voterIndex, voter := range voters {
 		if findTracker(nextVoters, voter.PublicKey) >= 0 {
 			query.asked |= selectVoter(voterIndex)

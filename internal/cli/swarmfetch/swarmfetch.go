@@ -24,37 +24,43 @@ var errNotFound = errors.New("HTTP status 404")
 
 // FetchSwarm returns the swarm of the origin at originURL, with the servers of its signed roster. Those of the swarm
 // file may be outdated, and the root key does not authenticate them. expectedKey may be nil.
-func FetchSwarm(ctx context.Context, originURL *url.URL, expectedKey *index.PublicKey) (*index.Swarm, error) {
+// The state that has that roster is nil only for an https URL.
+func FetchSwarm(
+	ctx context.Context, originURL *url.URL, expectedKey *index.PublicKey,
+) (*index.Swarm, *index.SignedState, error) {
 	content, err := fetchFile(ctx, originURL.JoinPath(index.SwarmPath), maxSwarmFileSize)
 	if errors.Is(err, errNotFound) {
-		return nil, fmt.Errorf("%w; expected the URL of the swarm's origin, not of a mirror", err)
+		return nil, nil, fmt.Errorf("%w; expected the URL of the swarm's origin, not of a mirror", err)
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	swarm, err := index.ParseSwarm(config.DecodeText(content))
 	if err != nil {
-		return nil, fmt.Errorf("%s of %s: %w", index.SwarmPath, originURL, err)
+		return nil, nil, fmt.Errorf("%s of %s: %w", index.SwarmPath, originURL, err)
 	}
 	if expectedKey != nil && swarm.RootKey != *expectedKey {
-		return nil, fmt.Errorf("root key of %s: expected %s, actual %s", originURL, *expectedKey, swarm.RootKey)
+		return nil, nil, fmt.Errorf("root key of %s: expected %s, actual %s", originURL, *expectedKey, swarm.RootKey)
 	}
 	content, err = fetchFile(ctx, originURL.JoinPath(index.StatePath), index.MaxStateSize)
 	if errors.Is(err, errNotFound) && originURL.Scheme == "https" {
-		return swarm, nil // A web server has only the swarm file, which TLS authenticates.
+		return swarm, nil, nil // A web server has only the swarm file, which TLS authenticates.
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	state, err := swarm.VerifyState(content)
 	if err != nil {
-		return nil, fmt.Errorf("%s of %s does not match its swarm file: %w", index.StatePath, originURL, err)
+		return nil, nil, fmt.Errorf("%s of %s does not match its swarm file: %w", index.StatePath, originURL, err)
 	}
-	signed := state.Roster
+	setServers(swarm, state.Roster.Roster)
+	return swarm, state, nil
+}
+
+func setServers(swarm *index.Swarm, signed index.Roster) {
 	swarm.Roster = index.Roster{
 		Sequence:  swarm.Roster.Sequence, // It encodes the swarm's creation time.
 		OriginURL: signed.OriginURL, Mirrors: signed.Mirrors, Trackers: signed.Trackers,
 		RolloutPercent: signed.RolloutPercent,
 	}
-	return swarm, nil
 }
 
 func fetchFile(ctx context.Context, fileURL *url.URL, maxSize int64) ([]byte, error) {

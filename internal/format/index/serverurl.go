@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"slices"
@@ -27,17 +28,33 @@ func ValidateServerURL(serverURL string) error {
 	return nil
 }
 
+// CheckPublicURL returns an error unless serverURL is an http or https URL without a part that may hold a secret.
+// The error does not repeat serverURL.
+func CheckPublicURL(serverURL string) error {
+	const expectation = "expected http://HOST[/PATH] or https://HOST[/PATH]"
+	switch parsed, err := url.Parse(serverURL); {
+	case err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https":
+		return fmt.Errorf("the URL is invalid: %s", expectation)
+	case parsed.User != nil:
+		return fmt.Errorf("the URL has credentials, but a swarm and its URLs are public: %s", expectation)
+	case parsed.RawQuery != "" || parsed.Fragment != "":
+		return fmt.Errorf("the URL has a query or a fragment: %s", expectation)
+	}
+	return nil
+}
+
 // SelectValidURLs returns those of serverURLs that pass [ValidateServerURL].
 func SelectValidURLs(serverURLs []string) []string {
 	isInvalid := func(serverURL string) bool { return ValidateServerURL(serverURL) != nil }
 	return slices.DeleteFunc(slices.Clone(serverURLs), isInvalid)
 }
 
-// ValidateAddedURLs calls [ValidateServerURL] for each URL of r that previous lacks.
+// ValidateAddedURLs calls [CheckPublicURL] and [ValidateServerURL] for each URL of r that previous lacks.
 func (r Roster) ValidateAddedURLs(previous Roster) error {
 	previousURLs := slices.Concat(previous.ContentServerURLs(), previous.Mirrors)
 	for _, serverURL := range slices.Concat(r.ContentServerURLs(), r.Mirrors) {
-		if err := ValidateServerURL(serverURL); err != nil && !slices.Contains(previousURLs, serverURL) {
+		err := cmp.Or(CheckPublicURL(serverURL), ValidateServerURL(serverURL))
+		if err != nil && !slices.Contains(previousURLs, serverURL) {
 			return err
 		}
 	}

@@ -62,6 +62,9 @@ func Prepare(
 	if options.OriginURL != "" {
 		roster.OriginURL, assigned = options.OriginURL, []index.Setting{index.OriginSetting}
 	}
+	if err := roster.ValidateAddedURLs(base); err != nil {
+		return index.KeyCertificate{}, index.Roster{}, err
+	}
 	if voters := sources.Conflict.selectVoters(sources.Directory.State()); len(voters) > 0 {
 		roster.SetVoters(voters)
 	}

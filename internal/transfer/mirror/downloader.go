@@ -2,11 +2,11 @@ package mirror
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"time"
+
+	"pkgswarm/internal/format/index"
 )
 
 // downloadStallTimeout exceeds the pool's, because a [Downloader] has no other server.
@@ -21,7 +21,7 @@ type Downloader struct {
 
 // NewDownloader refuses a serverURL with credentials, a query or a fragment.
 func NewDownloader(serverURL string) (*Downloader, error) {
-	if err := CheckPublicURL(serverURL); err != nil {
+	if err := index.CheckPublicURL(serverURL); err != nil {
 		return nil, err
 	}
 	server, err := newServer(0, serverURL)
@@ -29,21 +29,6 @@ func NewDownloader(serverURL string) (*Downloader, error) {
 		return nil, err
 	}
 	return &Downloader{server, newClient(downloadStallTimeout, classifyServerAddress, http.ProxyFromEnvironment)}, nil
-}
-
-// CheckPublicURL returns an error unless serverURL is an http or https URL without a part that may hold a secret.
-// The error does not repeat serverURL.
-func CheckPublicURL(serverURL string) error {
-	const expectation = "expected http://HOST[/PATH] or https://HOST[/PATH]"
-	switch parsed, err := url.Parse(serverURL); {
-	case err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https":
-		return fmt.Errorf("the URL is invalid: %s", expectation)
-	case parsed.User != nil:
-		return fmt.Errorf("the URL has credentials, but a swarm and its URLs are public: %s", expectation)
-	case parsed.RawQuery != "" || parsed.Fragment != "":
-		return fmt.Errorf("the URL has a query or a fragment: %s", expectation)
-	}
-	return nil
 }
 
 // OpenFile returns the content at filePath, or an error that wraps [ErrNotFound] if the server lacks it.

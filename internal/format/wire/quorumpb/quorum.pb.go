@@ -224,8 +224,10 @@ type Response struct {
 	UnixMilliseconds int64 `protobuf:"varint,15,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
 	// The signature of withdrawal_digest. Absent unless the tracker votes and the sender has the certified key.
 	Countersignature []byte `protobuf:"bytes,18,opt,name=countersignature,proto3" json:"countersignature,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The creation time that the tracker's swarm file encodes. Release 0.3.0 omits it.
+	CreationUnixMilliseconds int64 `protobuf:"varint,19,opt,name=creation_unix_milliseconds,json=creationUnixMilliseconds,proto3" json:"creation_unix_milliseconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -375,6 +377,13 @@ func (x *Response) GetCountersignature() []byte {
 		return x.Countersignature
 	}
 	return nil
+}
+
+func (x *Response) GetCreationUnixMilliseconds() int64 {
+	if x != nil {
+		return x.CreationUnixMilliseconds
+	}
+	return 0
 }
 
 type Read struct {
@@ -751,7 +760,7 @@ const file_quorumpb_quorum_proto_rawDesc = "" +
 	"\x10protocol_version\x18\t \x01(\rR\x0fprotocolVersion\x12+\n" +
 	"\x11withdrawal_digest\x18\n" +
 	" \x01(\fR\x10withdrawalDigestB\b\n" +
-	"\x06action\"\x9a\x05\n" +
+	"\x06action\"\xd8\x05\n" +
 	"\bResponse\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\fR\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12\x14\n" +
@@ -771,7 +780,8 @@ const file_quorumpb_quorum_proto_rawDesc = "" +
 	"\x16peer_wait_milliseconds\x18\v \x01(\rR\x14peerWaitMilliseconds\x12'\n" +
 	"\x0funmerged_states\x18\f \x03(\fR\x0eunmergedStates\x12+\n" +
 	"\x11unix_milliseconds\x18\x0f \x01(\x03R\x10unixMilliseconds\x12*\n" +
-	"\x10countersignature\x18\x12 \x01(\fR\x10countersignatureJ\x04\b\x0e\x10\x0f\"\x06\n" +
+	"\x10countersignature\x18\x12 \x01(\fR\x10countersignature\x12<\n" +
+	"\x1acreation_unix_milliseconds\x18\x13 \x01(\x03R\x18creationUnixMillisecondsJ\x04\b\x0e\x10\x0f\"\x06\n" +
 	"\x04Read\"\xa0\x01\n" +
 	"\aReserve\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12,\n" +
