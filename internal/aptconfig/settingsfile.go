@@ -73,6 +73,8 @@ func (s System) formatSettings(programPath string, archives []Settings) (string,
 	addSetting("APT::Update::Post-Invoke::", formatHook(updateHookName)+" after")
 	addSetting("DPkg::Pre-Install-Pkgs::", fmt.Sprintf(installHookFormat, hookFirstWord,
 		s.resolvePath(launcherDirectory, installHookName)))
+	addSetting("APT::Update::Post-Invoke::", formatHook(pinHookName)+" update")
+	addSetting("DPkg::Post-Invoke::", formatHook(pinHookName)+" dpkg")
 	addSetting("DPkg::Tools::Options::"+hookFirstWord+"::Version", 2)
 	addSetting("DPkg::Post-Invoke::", formatHook(cleanupHookName))
 	for _, setting := range plainListSettings {

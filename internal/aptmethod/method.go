@@ -8,6 +8,7 @@ package aptmethod
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,7 +84,10 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 	defer childProcess.Stop()
 	client := child.NewClient(childProcess.Input)
 	client.WriteMessage(firstMessage)
-	dropPrivileges := func() error { return child.DropPrivileges(configuration.Lookup("APT::Sandbox::User")) }
+	// apt sets the first one if the sandbox user cannot read a local source.
+	userName := cmp.Or(configuration.Lookup("Binary::"+scheme+"::APT::Sandbox::User"),
+		configuration.Lookup("APT::Sandbox::User"))
+	dropPrivileges := func() error { return child.DropPrivileges(userName) }
 
 	if strings.HasPrefix(scheme, "mirror") {
 		_ = dropPrivileges() // fakeroot lets only the child change its user.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -45,8 +44,7 @@ func newAptHookCommands() (commands []*cobra.Command) {
 	addCommand("copy-overrides", "Renew apt's copy of the peer's hold and withdrawals",
 		runForEachArchive(copyOverrides))
 	addCommand("print-savings", "Print what peers and deltas have saved since the last such line", printSavings)
-	addCommand("print-peer-withdrawals", "Print the newest withdrawals for the hook of f16bded", printWithdrawalsAsJSON)
-	return commands
+	return append(commands, newAptKeepVersionsCommand())
 }
 
 // runForEachArchive returns a function that calls run with each archive selected, also after a failure.
@@ -67,12 +65,6 @@ func runForEachArchive(run hookFunction) hookFunction {
 func printWithdrawals(command *cobra.Command, firstMessage child.Message) error {
 	_, err := command.OutOrStdout().Write(withdrawal.FetchWithdrawals(command.Context(), firstMessage).FormatLines())
 	return err
-}
-
-// printWithdrawalsAsJSON serves the earlier hook, which stays until "apt enable" runs with the new binary.
-func printWithdrawalsAsJSON(command *cobra.Command, firstMessage child.Message) error {
-	withdrawals := withdrawal.FetchWithdrawals(command.Context(), firstMessage)
-	return json.NewEncoder(command.OutOrStdout()).Encode(aptprotocol.Overrides{Withdrawals: withdrawals})
 }
 
 // checkLists trusts a running peer over the record, because a copy in a read-only /etc can outlast its hold.

@@ -49,7 +49,9 @@ def check_promise():
             path, = member.archive.directory.glob(f"pool/**/{name}_{version}_*.deb")
             member.cluster.origin.run_command("withdraw", "--reason", "broken", path.relative_to(member.archive.directory))
             machine.require_success(f"apt-get update && apt-get install --yes {other_name}")
-            for script in f"apt-get install --yes {name}", f"cd /tmp; apt-get download {name}", f"ulimit -v 1000000; apt-get install --yes {name}":
+            expect_equal(f"candidate of {name} during its withdrawal", machine.get_installed_version(name), machine.get_candidate(name))
+            target = f"{name}={version}"
+            for script in f"apt-get install --yes {target}", f"cd /tmp; apt-get download {target}", f"ulimit -v 1000000; apt-get install --yes {target}":
                 expect_equal(f"withdrawal in {script!r}", True, "has withdrawn this file" in machine.run_script(script).output)
 
             archives.publish_version(version := version + 1, synchronizes_mirror=False)

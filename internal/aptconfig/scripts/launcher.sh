@@ -6,10 +6,12 @@
 
 is_installed() { [ -x '@PROGRAM@' ]; }
 
+is_checked_by_hook() { [ -n "$is_in_cache" ] && [ -n "$is_apt_command" ] && [ -z "$may_skip_hook" ]; }
+
 # needs_fetch succeeds unless another script asks the servers about the request: the hook for a file that apt installs
 # from its cache, or the launcher of the mirror list that has redirected it.
 needs_fetch() {
-	[ -z "$is_in_cache" ] || [ -n "$is_download_only" ] || return
+	! is_checked_by_hook || return
 	[ "$scheme" != "$source_scheme" ] || return 0
 	case $settings in
 	*Dir::Bin::[Mm]ethods::"$source_scheme"='@SCRIPT_DIRECTORY@/mirror'*) return 1 ;;
@@ -25,6 +27,31 @@ add_fetched_withdrawals() {
 	command eval 'flock 4; withdrawals=$withdrawals$newline$(fetch_withdrawals "$settings")' && has_fetched=1
 	exec 4<&-
 } 2>/dev/null
+
+# download_for_hash downloads the requested file, whose index has only a SHA-512 hash, and prints its SHA-256 hash or
+# the error. apt's own method then finds the file complete. It ends the calling subshell.
+download_for_hash() {
+	temporary_directory=$(create_output_directory) || exit
+	trap 'rm -rf "$temporary_directory"' EXIT
+	printf '%s\n' "$settings" | format_settings >"$temporary_directory/apt.conf" || exit
+	messages=$(PKGSWARM_USE_STOCK_METHOD=1 /usr/lib/apt/apt-helper --config-file="$temporary_directory/apt.conf" \
+		download-file "$uri" "$output_path" "SHA512:$sha512_hash" </dev/null 2>&1) || {
+		printf '%s\n' "$messages" | grep -m 1 '^E: '
+		exit 1
+	}
+	[ -f "$output_path" ] && sha256sum <"$output_path" | cut -c 1-64 || exit
+	[ ! -L "$output_path" ] || rm "$output_path" # apt-helper links the file of a local source.
+	exit
+}
+
+# compute_missing_hash sets hash, or else download_error, if the request may be for a withdrawn file.
+compute_missing_hash() {
+	[ -n "$has_fetched" ] || add_fetched_withdrawals
+	[ -n "$has_fetched" ] || is_unchecked=1
+	case $withdrawals in
+	*[0-9a-f]*) hash=$(download_for_hash) || download_error=${hash:-pkgswarm: cannot hash the file} hash='' ;;
+	esac
+}
 
 # find_alternates sets alternates to a line for the package at each server of the swarm, if the lists of its source
 # are ahead of the mirror. It fails otherwise, and for apt's second request. It starts no process.
@@ -51,24 +78,30 @@ find_alternates() {
 # installed. It answers one for Plain-Hashes with an empty file, as pkgswarm does after a failure: apt's own method could
 # fail the update. It gives apt the servers of the swarm as alternates for a package that the mirror may lack.
 filter_requests() {
-	settings='' has_fetched='' is_download_only='' redirected_hashes=''
-	message='' uri='' hash='' is_index='' is_in_cache='' list_path='' hashes='' source_scheme='' source_uri=''
+	settings='' has_fetched='' is_apt_command='' may_skip_hook='' redirected_hashes=''
+	message='' uri='' hash='' sha512_hash='' is_index='' is_in_cache='' list_path='' hashes='' source_scheme='' source_uri=''
 	while IFS= read -r line; do
 		message=$message$line$newline
 		field=${line#Expected-}
 		[ "$field" = "$line" ] || hashes=$hashes${field%%:*}-Hash:${field#*:}$newline
+		[ "${line#Filename: }" = "$line" ] || output_path=${line#* }
 		case $line in
-		'Config-Item: APT::Get::Download-Only='[1ty]*) is_download_only=1 ;;
+		'Config-Item: APT::Get::Download-Only='[1ty]* | 'Config-Item: D'[Pp]'kg::Chroot-Directory='*) may_skip_hook=1 ;;
+		'Config-Item: Binary=apt' | 'Config-Item: Binary=apt-get') is_apt_command=1 ;;
 		'Config-Item: '*) settings=$settings${line#* }$newline ;;
 		'URI: '*) uri=${line#* } ;;
 		'Target-Repo-URI: '*) source_uri=${line#* } source_scheme=${source_uri%%:*} ;;
 		'Expected-SHA256: '*) hash=${line#* } ;;
+		'Expected-SHA512: '*) sha512_hash=${line#* } ;;
 		'Index-File: true') is_index=1 ;;
 		'Filename: '*_Plain-Hashes) list_path=${line#* } ;;
 		'Filename: '*/archives/partial/*) is_in_cache=1 ;;
 		'')
-			[ -z "$is_index" ] && is_installed || hash=''
-			is_unchecked=''
+			[ -z "$is_index" ] && is_installed || hash='' sha512_hash=''
+			is_unchecked='' download_error=''
+			if [ -z "$hash" ] && [ -n "$sha512_hash" ] && [ "${scheme#mirror}" = "$scheme" ] && ! is_checked_by_hook; then
+				compute_missing_hash
+			fi
 			if [ -n "$hash" ] && [ -z "$has_fetched" ] && needs_fetch; then
 				add_fetched_withdrawals
 				[ -n "$has_fetched" ] || is_unchecked=1
@@ -76,7 +109,10 @@ filter_requests() {
 			if [ -n "$is_index" ] && [ -n "$list_path" ] && [ -n "$hashes" ] && rm -f "$list_path" && (set -C && true >"$list_path"); then
 				printf '201 URI Done\nURI: %s\nFilename: %s\nSize: 0\n%s\n' "$uri" "$list_path" "$hashes" >&3
 			elif [ -n "$hash" ] && find_withdrawal "$hash" "$withdrawals"; then
+				[ ! -e "$output_path" ] || rm -f "$output_path"
 				printf '400 URI Failure\nURI: %s\nMessage: pkgswarm: %s\n\n' "$uri" "$refusal" >&3
+			elif [ -n "$download_error" ]; then
+				printf '400 URI Failure\nURI: %s\nMessage: %s\n\n' "$uri" "${download_error#E: }" >&3
 			elif [ -n "$is_unchecked" ]; then
 				printf '400 URI Failure\nURI: %s\nMessage: %s\nTransient-Failure: true\n\n' "$uri" "$fork_error" >&3
 			elif [ -n "$hash" ] && [ -n "$source_uri" ] && find_alternates; then
@@ -84,7 +120,7 @@ filter_requests() {
 			else
 				printf '%s' "$message"
 			fi
-			message='' uri='' hash='' is_index='' is_in_cache='' list_path='' hashes='' source_scheme='' source_uri=''
+			message='' uri='' hash='' sha512_hash='' is_index='' is_in_cache='' list_path='' hashes='' source_scheme='' source_uri=''
 			;;
 		esac
 	done

@@ -1,0 +1,41 @@
+# A package whose upgrade needs a withdrawn file keeps its version
+
+## Problem
+
+The withdrawn version stayed apt's candidate, so every upgrade failed, including its unrelated security fixes. An operator of `serve`
+cannot remove the package from the upstream's signed index. Found by the model tester `user`.
+
+## Options
+
+Only the last was built.
+
+| Option | Result |
+|---|---|
+| Omit the package from the lists | They would no longer be the ones that the archive has signed. |
+| `apt-mark hold` | It changes the administrator's selections, and an explicit request would report the hold instead of the reason. |
+| A negative pin on the withdrawn version | apt would select an intermediate version. |
+| A high pin on the installed version | It outlives a downgrade of pkgswarm or a failing hook, and then blocks the fix forever. |
+| Negative pins on every other version that the lists have now | Chosen. A later version is a candidate even if pkgswarm never runs again. |
+
+A pin does not protect a package from removal. If its installed version needs the installed version of a library, a full upgrade may remove
+it to upgrade the library. And a withdrawn file may be a new dependency, such as a kernel. So the hook asks apt for two plans of a full
+upgrade, the second with the withdrawn files excluded by `NAME=INSTALLED` or `NAME-`, and pins each installed package that only the first upgrades.
+
+The hook also runs after dpkg if a pinned package has changed, because the pins would otherwise select the old version of a removed one.
+
+## Cost
+
+The hook's time after an update, in seconds, on apt 3. Each cell is the median of three runs, beside other load.
+
+| Packages in the lists | No withdrawal | None in the lists | One in the lists | A package is kept | After dpkg, unchanged |
+|---|---|---|---|---|---|
+| 6,000 | 0.02 | 0.04 | 0.19 | 0.33 | 0.02 |
+| 60,000 | 0.02 | 0.08 | 0.53 | 1.10 | 0.03 |
+
+While the lists have a withdrawn file, each update also makes the query for withdrawals, so that a stopped peer hides no undo.
+
+## Limits
+
+The lists need SHA-256 hashes. The machine must know the withdrawal at the update, and be able to start pkgswarm. Otherwise the upgrade fails with the reason, as before.
+
+Tests: `e2e/scenarios/withdrawal/withdrawal-keeps-other-upgrades.py`, `withdrawn-candidate-keeps-installed-version.py`.
