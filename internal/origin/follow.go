@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,8 +21,15 @@ const UpstreamDirectoryName = "upstream"
 // upstreamURLPath, below the state directory, records the upstream that the roster got as a mirror.
 const upstreamURLPath = UpstreamDirectoryName + "/url"
 
+// replacementMarkerPath, below the state directory, exists once the swarm has published another archive than the
+// upstream's.
+const replacementMarkerPath = UpstreamDirectoryName + "/replaced"
+
 // InitFollower is [Init] for an origin that follows the archive at upstreamURL, which becomes the only mirror.
 func InitFollower(config InitConfig, upstreamURL string) (*index.Swarm, error) {
+	if err := checkNoSwarm(config.StateDirectory); err != nil {
+		return nil, err
+	}
 	recordPath := filepath.Join(config.StateDirectory, upstreamURLPath)
 	if err := durable.MkdirAll(filepath.Dir(recordPath), 0o755); err != nil {
 		return nil, err
@@ -30,19 +38,47 @@ func InitFollower(config InitConfig, upstreamURL string) (*index.Swarm, error) {
 		return nil, err
 	}
 	config.Mirrors = []string{upstreamURL}
-	return Init(config)
+	swarm, err := Init(config)
+	if err != nil && checkNoSwarm(config.StateDirectory) == nil {
+		// A swarm that Init creates here later follows no upstream.
+		_, _ = os.Remove(recordPath), os.Remove(filepath.Dir(recordPath))
+	}
+	return swarm, err
 }
 
 // CheckFollowerDirectory refuses the state directory of an origin without an upstream, because the first publish
 // would replace that swarm's archive.
 func CheckFollowerDirectory(stateDirectory string) error {
-	copyDirectory := filepath.Join(stateDirectory, UpstreamDirectoryName)
-	_, swarmErr := os.Stat(filepath.Join(stateDirectory, SwarmFileName))
-	if _, err := os.Stat(copyDirectory); swarmErr == nil && errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("it holds a swarm that follows no upstream; to replace that swarm's archive with the "+
-			"upstream's, as after a restore, create the directory %s", copyDirectory)
+	hasFile := func(elements ...string) bool {
+		_, err := os.Stat(filepath.Join(stateDirectory, filepath.Join(elements...)))
+		return !errors.Is(err, os.ErrNotExist)
 	}
-	return nil
+	var remedy string
+	switch {
+	case !hasFile(SwarmFileName):
+		return nil
+	case !hasFile(UpstreamDirectoryName):
+		remedy = "as after a restore, create the directory " + filepath.Join(stateDirectory, UpstreamDirectoryName)
+	case hasFile(replacementMarkerPath):
+		remedy = "delete " + filepath.Join(stateDirectory, replacementMarkerPath)
+	case hasFile(upstreamURLPath) && hasFile(catalogFileName) &&
+		!hasFile(UpstreamDirectoryName, upstream.ObjectDirectoryName):
+		// A failed first start has left the record, and only an origin without an upstream has run since.
+		remedy = "delete " + filepath.Join(stateDirectory, upstreamURLPath)
+	default:
+		return nil
+	}
+	return fmt.Errorf("it holds a swarm that follows no upstream; to replace that swarm's archive with the "+
+		"upstream's, %s", remedy)
+}
+
+// ReadStoredRoster returns the roster of the state in stateDirectory, or else that of the swarm file.
+func ReadStoredRoster(stateDirectory string, swarm *index.Swarm) index.Roster {
+	encoded, _ := os.ReadFile(filepath.Join(stateDirectory, stateFileName))
+	if state, err := swarm.VerifyState(encoded); err == nil {
+		return state.Roster.Roster
+	}
+	return swarm.Roster
 }
 
 // openFollower leaves o.follower nil if the origin has no upstream.
@@ -55,7 +91,7 @@ func (o *origin) openFollower() error {
 	if err != nil {
 		return err
 	}
-	config.Directory, config.Logger, config.Publish = directory, o.Logger, o.publishUpstream
+	config.Directory, config.Logger, config.Origin = directory, o.Logger, followerOrigin{o}
 	if o.follower, err = upstream.Open(config); err != nil {
 		return fmt.Errorf("open the copy of the upstream: %w", err)
 	}
@@ -64,9 +100,14 @@ func (o *origin) openFollower() error {
 }
 
 func (o *origin) runFollower(ctx context.Context) {
-	if o.follower != nil {
-		o.follower.Run(ctx)
+	if o.follower == nil {
+		return
 	}
+	// Machines can join during the first download. Each publish repeats the call.
+	if err := o.updateUpstreamMirror(ctx); err != nil && ctx.Err() == nil {
+		o.Logger.Warn("the upstream is not yet a mirror", "error", err)
+	}
+	o.follower.Run(ctx)
 }
 
 // handlePublish implements [PublishMethod]. Another archive would replace that of a follower, unnoticed by it.
@@ -77,10 +118,56 @@ func (o *origin) handlePublish(
 		return PublishResult{}, fmt.Errorf("serve publishes only its upstream %s, and does so by itself; "+
 			"to publish a directory, run 'pkgswarm origin' instead", o.Upstream.URL)
 	}
+	if _, err := os.Stat(o.joinPath(UpstreamDirectoryName)); err == nil && !request.DryRun {
+		if err := durable.WriteFile(o.joinPath(replacementMarkerPath), nil, 0o644); err != nil {
+			return PublishResult{}, err
+		}
+	}
 	return o.publishArchive(ctx, request, reportProgress)
 }
 
-func (o *origin) publishUpstream(
+// followerOrigin implements [upstream.Origin].
+type followerOrigin struct{ *origin }
+
+func (o followerOrigin) Synchronize(ctx context.Context) error {
+	p := &publication{
+		origin: o.origin, request: PublishRequest{ArchiveDirectory: o.ArchiveDirectory},
+		reportProgress: func(control.Progress) {},
+	}
+	return o.withPublishLock(ctx, func() error {
+		if err := p.catchUp(ctx); err != nil {
+			return err
+		}
+		_, err := o.synchronizeCatalog(ctx)
+		return err
+	})
+}
+
+func (o followerOrigin) LookupFile(filePath string) (index.Hash, bool) {
+	if o.startsEpoch() {
+		if isTrusted, _ := o.isCatalogEpochTrusted(o.states.State().Certificate.Epoch); !isTrusted {
+			return index.Hash{}, false
+		}
+	}
+	if record, isFound, _ := o.catalog.Lookup(filePath); isFound && !record.Retired {
+		return record.SHA256, true
+	}
+	return index.Hash{}, false
+}
+
+func (o followerOrigin) OpenContent(contentHash index.Hash) (io.ReadCloser, error) {
+	return o.store.OpenContent(contentHash)
+}
+
+func (o followerOrigin) RequestRestore(contentHash index.Hash) bool {
+	return o.restorer.ReportMissing(contentHash)
+}
+
+func (o followerOrigin) IsWithdrawn(contentHash index.Hash) bool {
+	return o.store.IsWithdrawn(contentHash)
+}
+
+func (o followerOrigin) Publish(
 	ctx context.Context, archiveDirectory string, retainedSuites, olderSuites []string,
 ) error {
 	if err := o.updateUpstreamMirror(ctx); err != nil {
@@ -102,10 +189,11 @@ func (o *origin) updateUpstreamMirror(ctx context.Context) error {
 	if string(previousURL) == o.Upstream.URL || err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if mirrorURLs := o.states.Roster().Mirrors; !slices.Contains(mirrorURLs, o.Upstream.URL) {
+	if roster := o.states.Roster(); !slices.Contains(roster.Mirrors, o.Upstream.URL) {
 		change := RosterChange{AddMirrors: []string{o.Upstream.URL}}
-		if slices.Contains(mirrorURLs, string(previousURL)) {
+		if slices.Contains(roster.Mirrors, string(previousURL)) {
 			change.RemoveMirrors = []string{string(previousURL)}
+			change.MirrorRates = map[string]int64{o.Upstream.URL: roster.MirrorRates[string(previousURL)]}
 		}
 		if _, err := o.changeRoster(ctx, change, nil); err != nil {
 			return err

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`serve` refuses invalid settings before it creates a swarm, and never takes over a swarm with its own archive.
 
-Trigger: credentials in the URL, a suite outside dists/, an invalid keyring, a zero interval, and the state directory of `init`.
+Trigger: credentials in the URL, a suite outside dists/, an invalid or empty keyring, a zero interval, and the state directory of `init`.
 Expected: exit code 78, the key's name, no password, and no new file. The control has valid settings, and runs.
 """
 from lib import IS_CONTROL
@@ -21,7 +21,7 @@ def check_promise():
         if IS_CONTROL:
             return site.serve.start_process().is_running, "serve runs"
         settings = [("upstream", "http://user:secret@127.0.0.2/debian"), ("upstream", "http://127.0.0.2/debian?token=secret"), ("suite", "../stable"),
-                    ("suite", "./"), ("keyring", cluster.root_key_path), ("interval", "0s"), ("state-directory", origin_directory)]
+                    ("suite", "./"), ("keyring", cluster.root_key_path), ("keyring", "/dev/null"), ("interval", "0s"), ("state-directory", origin_directory)]
         previous_paths = sorted(cluster.directory.rglob("*"))
         for key, value in settings:
             result = subprocess.run([*site.serve.format_command(), f"--{key}={value}"], text=True, capture_output=True, timeout=30)

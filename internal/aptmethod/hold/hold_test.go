@@ -76,10 +76,13 @@ func TestReleaseThatCannotBeIdentifiedIsLater(t *testing.T) {
 		HeldReleases: []debian.ReleaseIdentity{parseRelease(t, formatRelease("Suite: s\nVersion: 1", 5), "1")},
 	}}
 	releasePath := filepath.Join(t.TempDir(), "Release")
-	for _, fields := range []string{"Suite: s", "Suite: s\x00", "Suite: s\rVersion: 2", "Suite: other\nno colon"} {
-		testcheck.RequireNoError(t, os.WriteFile(releasePath, []byte(formatRelease(fields, 6)), 0o644))
+	for _, text := range []string{
+		formatRelease("Suite: s", 6), formatRelease("Suite: s\x00", 6), formatRelease("Suite: s\rVersion: 2", 6),
+		formatRelease("Suite: other", 6) + "no colon\n", formatRelease("Suite: s\nno colon", 4),
+	} {
+		testcheck.RequireNoError(t, os.WriteFile(releasePath, []byte(text), 0o644))
 		if !hold.isLaterRelease(releasePath) {
-			t.Errorf("unsigned release with %q: expected a later one", fields)
+			t.Errorf("unsigned release %q: expected a later one", text)
 		}
 	}
 }

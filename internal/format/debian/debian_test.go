@@ -57,7 +57,7 @@ func TestReadPackagesRejectsMalformedParagraphs(t *testing.T) {
 }
 
 func TestReadSourcesJoinsDirectoryAndName(t *testing.T) {
-	files, err := collectAll(ReadSources,
+	files, err := collectAll(IndexReader{}.ReadSources,
 		"Checksums-Sha256:\n "+hexHash+" 3 a.dsc\n "+hexHash+" 4 a.tar.xz\nDirectory: pool/a\n")
 	if err != nil || len(files) != 2 || files[1].Path != "pool/a/a.tar.xz" || files[1].Size != 4 {
 		t.Errorf("expected 2 files under pool/a, actual %v with error %v", files, err)
@@ -145,7 +145,7 @@ func FuzzReadersReturnOnlyLocalPaths(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		_, _ = collectAll(ReadInstalled, text)
-		files, _ := collectAll(ReadSources, text)
+		files, _ := collectAll(IndexReader{}.ReadSources, text)
 		packages, _ := collectAll(ReadPackages, text)
 		for _, listed := range packages {
 			files = append(files, listed.File)

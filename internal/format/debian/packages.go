@@ -8,6 +8,7 @@ import (
 	"path"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"pkgswarm/internal/format/index"
 )
@@ -41,16 +42,44 @@ type InstalledPackage struct {
 	Held bool
 }
 
-// ReadPackages calls visit for each paragraph of an uncompressed Packages file.
+// IndexReader reads Packages and Sources files. The zero value refuses an index with an unusable entry.
+type IndexReader struct {
+	// OnDefect, unless nil, makes the reader as tolerant as apt: it gets the error of each unusable entry, which is
+	// then skipped, and a path may have leading slashes.
+	OnDefect func(error)
+}
+
+// ReportDefect returns defect, unless r.OnDefect takes it.
+func (r IndexReader) ReportDefect(defect error) error {
+	if r.OnDefect == nil {
+		return defect
+	}
+	r.OnDefect(defect)
+	return nil
+}
+
+func (r IndexReader) parseFile(name string, size, hexHash []byte) (File, error) {
+	if r.OnDefect != nil {
+		name = strings.TrimLeft(name, "/")
+	}
+	return parseFile(name, size, hexHash)
+}
+
+// ReadPackages is that of the zero [IndexReader].
 func ReadPackages(content io.Reader, visit func(Package) error) error {
+	return IndexReader{}.ReadPackages(content, visit)
+}
+
+// ReadPackages calls visit for each paragraph of an uncompressed Packages file.
+func (r IndexReader) ReadPackages(content io.Reader, visit func(Package) error) error {
 	fieldNames := []string{
 		"Package", "Version", "Architecture", "Filename", "Size", "SHA256", "SHA512", "SHA1", "MD5sum",
 		"Phased-Update-Percentage", "Priority",
 	}
 	return scanParagraphs(content, fieldNames, func(values [][]byte) error {
-		file, err := parseFile(string(values[3]), values[4], values[5])
+		file, err := r.parseFile(string(values[3]), values[4], values[5])
 		if err != nil {
-			return err
+			return r.ReportDefect(err)
 		}
 		file.OtherHashes = OtherHashes{SHA512: string(values[6]), SHA1: string(values[7]), MD5: string(values[8])}
 		return visit(Package{
@@ -63,23 +92,23 @@ func ReadPackages(content io.Reader, visit func(Package) error) error {
 }
 
 // ReadSources calls visit for each file that an uncompressed Sources file lists with a SHA-256 or SHA-512 hash.
-func ReadSources(content io.Reader, visit func(File) error) error {
+func (r IndexReader) ReadSources(content io.Reader, visit func(File) error) error {
 	fieldNames := []string{"Directory", "Checksums-Sha256", "Checksums-Sha512"}
 	return scanParagraphs(content, fieldNames, func(values [][]byte) error {
 		if len(values[1]) == 0 {
 			return scanChecksums(values[2], func(hexHash, size []byte, name string) error {
-				file, err := parseFile(path.Join(string(values[0]), name), size, nil)
+				file, err := r.parseFile(path.Join(string(values[0]), name), size, nil)
 				if err != nil {
-					return err
+					return r.ReportDefect(err)
 				}
 				file.SHA512 = string(hexHash)
 				return visit(file)
 			})
 		}
 		return scanChecksums(values[1], func(hexHash, size []byte, name string) error {
-			file, err := parseFile(path.Join(string(values[0]), name), size, hexHash)
+			file, err := r.parseFile(path.Join(string(values[0]), name), size, hexHash)
 			if err != nil {
-				return err
+				return r.ReportDefect(err)
 			}
 			return visit(file)
 		})

@@ -26,6 +26,8 @@ func scanParagraphs(content io.Reader, fieldNames []string, visit func(values []
 	scanner.Buffer(make([]byte, 64<<10), maxFieldSize)
 	values := make([][]byte, len(fieldNames))
 	fieldIndex, firstLineNumber := -1, 0
+	// For apt, the name of a field extends to the next colon. nameLineNumber is the start of such a name, or zero.
+	nameLineNumber := 0
 	endParagraph := func() error {
 		if firstLineNumber == 0 {
 			return nil
@@ -41,6 +43,10 @@ func scanParagraphs(content io.Reader, fieldNames []string, visit func(values []
 	}
 	for lineNumber := 1; scanner.Scan(); lineNumber++ {
 		switch line := scanner.Bytes(); {
+		case nameLineNumber != 0:
+			if bytes.IndexByte(line, ':') >= 0 {
+				nameLineNumber = 0
+			}
 		case len(line) == 0:
 			if err := endParagraph(); err != nil {
 				return err
@@ -57,11 +63,12 @@ func scanParagraphs(content io.Reader, fieldNames []string, visit func(values []
 			}
 		default:
 			name, value, found := bytes.Cut(line, []byte{':'})
-			if !found {
-				return fmt.Errorf("%w: line %d has no colon", ErrMalformed, lineNumber)
-			}
 			if firstLineNumber == 0 {
 				firstLineNumber = lineNumber
+			}
+			if !found {
+				fieldIndex, nameLineNumber = -1, lineNumber
+				continue
 			}
 			fieldIndex = slices.IndexFunc(fieldNames, func(fieldName string) bool {
 				return len(fieldName) == len(name) && strings.EqualFold(fieldName, string(name))
@@ -73,6 +80,9 @@ func scanParagraphs(content io.Reader, fieldNames []string, visit func(values []
 	}
 	if err := scanner.Err(); err != nil {
 		return fmt.Errorf("read control file: %w", err)
+	}
+	if nameLineNumber != 0 {
+		return fmt.Errorf("%w: line %d has no colon", ErrMalformed, nameLineNumber)
 	}
 	return endParagraph()
 }

@@ -1,5 +1,4 @@
-// Package aptkeyring verifies the OpenPGP signature of a Release file. It accepts
-// a signature only if both apt 2.6, with gpgv, and apt 3, with sqv, accept it.
+// Package aptkeyring verifies the OpenPGP signature of a Release file as apt 2.6 does with gpgv, and apt 3 with sqv.
 package aptkeyring
 
 import (
@@ -16,8 +15,6 @@ import (
 	"github.com/ProtonMail/go-crypto/openpgp/armor"
 	pgperrors "github.com/ProtonMail/go-crypto/openpgp/errors"
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
-
-	"pkgswarm/internal/daemon/config"
 )
 
 const (
@@ -41,24 +38,15 @@ var (
 
 var armorChecksumPattern = regexp.MustCompile(`(?m)^=[A-Za-z0-9+/]{4}`)
 
-// Keyring holds the trusted public keys.
-type Keyring struct{ entities openpgp.EntityList }
+// Policy says which versions of apt must accept a signature.
+type Policy int
 
-// Parse decodes a binary or ASCII-armored keyring. path names it in errors.
-func Parse(path string, content []byte) (*Keyring, error) {
-	if text := config.DecodeText(content); bytes.Contains(text, []byte(armorStart)) {
-		blocks, err := decodeArmor(text)
-		if err != nil {
-			return nil, fmt.Errorf("keyring %s: %w", path, err)
-		}
-		content = slices.Concat(blocks...)
-	}
-	entities, err := openpgp.ReadKeyRing(bytes.NewReader(content))
-	if err != nil {
-		return nil, fmt.Errorf("keyring %s is not the output of 'gpg --export': %w", path, err)
-	}
-	return &Keyring{entities}, nil
-}
+const (
+	// BothApts is for the archive's owner, who can sign again.
+	BothApts Policy = iota
+	// EitherApt also accepts the keys and signatures that only apt 2.6 does.
+	EitherApt
+)
 
 // decodeArmor returns the content of each armored block of text.
 func decodeArmor(text []byte) ([][]byte, error) {
@@ -99,7 +87,7 @@ func verifyArmorChecksum(block, content []byte) error {
 }
 
 // Verify returns nil if armored has an acceptable signature of message, and no false one by a key of k.
-func (k *Keyring) Verify(message, armored []byte, now time.Time) error {
+func (k *Keyring) Verify(message, armored []byte, now time.Time, policy Policy) error {
 	trimmed := bytes.TrimRight(bytes.TrimSuffix(armored, []byte("\n")), " \t\r")
 	if !bytes.HasPrefix(trimmed, []byte(signatureStart)) || !bytes.HasSuffix(trimmed, []byte(signatureEnd)) {
 		return errors.New("apt requires an ASCII-armored signature with no line before or after it")
@@ -116,12 +104,12 @@ func (k *Keyring) Verify(message, armored []byte, now time.Time) error {
 			if _, err := packet.NewOpaqueReader(packets).Next(); err != nil {
 				return fmt.Errorf("invalid signature packet: %w", err)
 			}
-			err := k.verifyPacket(message, block[start:len(block)-packets.Len()], now)
+			err := k.verifyPacket(message, block[start:len(block)-packets.Len()], now, policy)
 			if _, isFalse := errors.AsType[pgperrors.SignatureError](err); isFalse {
 				return err
 			}
 			// sqv reads only the first block.
-			isAccepted = isAccepted || (err == nil && blockIndex == 0)
+			isAccepted = isAccepted || (err == nil && (blockIndex == 0 || policy == EitherApt))
 			causes = append(causes, err)
 		}
 	}
@@ -131,13 +119,13 @@ func (k *Keyring) Verify(message, armored []byte, now time.Time) error {
 	return errors.Join(causes...)
 }
 
-func (k *Keyring) verifyPacket(message, encoded []byte, now time.Time) error {
+func (k *Keyring) verifyPacket(message, encoded []byte, now time.Time, policy Policy) error {
 	parsed, err := packet.Read(bytes.NewReader(encoded))
 	signature, isSignature := parsed.(*packet.Signature)
 	if err != nil || !isSignature || signature.IssuerKeyId == nil {
 		return errors.Join(errors.New("unsupported signature packet"), err)
 	}
-	if signature.CreationTime.After(now) && signature.CreationTime.Sub(now) <= maxClockError {
+	if signature.CreationTime.After(now) && (policy == EitherApt || signature.CreationTime.Sub(now) <= maxClockError) {
 		now = signature.CreationTime
 	}
 	settings := &packet.Config{Time: func() time.Time { return now }}
@@ -147,8 +135,13 @@ func (k *Keyring) verifyPacket(message, encoded []byte, now time.Time) error {
 		bytes.NewReader(encoded),
 		settings,
 	)
-	if err == nil {
-		err = checkAlgorithms(signature, signer, now)
+	// Of the digests of SHA-2, only apt 2.6 accepts SHA-224.
+	if err == nil && !slices.Contains(acceptedHashes, signature.Hash) &&
+		(policy == BothApts || signature.Hash != crypto.SHA224) {
+		err = fmt.Errorf("apt rejects the digest %s; sign with --digest-algo SHA512", signature.Hash)
+	}
+	if err == nil && policy == BothApts {
+		err = k.checkKeys(signature, signer, now)
 	}
 	// sqv merges the copies of a key, so an earlier copy does not hide a revocation.
 	isRevoked := func(key openpgp.Key) bool { return key.Entity.Revoked(now) || key.Revoked(now) }
@@ -162,11 +155,8 @@ func (k *Keyring) verifyPacket(message, encoded []byte, now time.Time) error {
 	return nil
 }
 
-// checkAlgorithms checks signature, its key, and the signatures and keys that bind that key to signer.
-func checkAlgorithms(signature *packet.Signature, signer *openpgp.Entity, now time.Time) error {
-	if !slices.Contains(acceptedHashes, signature.Hash) {
-		return fmt.Errorf("apt rejects the digest %s; sign with --digest-algo SHA512", signature.Hash)
-	}
+// checkKeys checks the key of signature, and the signatures and keys that bind that key to signer.
+func (k *Keyring) checkKeys(signature *packet.Signature, signer *openpgp.Entity, now time.Time) error {
 	key := openpgp.EntityList{signer}.KeysById(*signature.IssuerKeyId)[0]
 	primarySignature, _ := signer.PrimarySelfSignature()
 	for _, binding := range []*packet.Signature{
@@ -174,6 +164,13 @@ func checkAlgorithms(signature *packet.Signature, signer *openpgp.Entity, now ti
 	} {
 		if binding != nil && !slices.Contains(acceptedHashes, binding.Hash) {
 			return fmt.Errorf("apt 3 rejects the key's self-signature, which has the digest %s", binding.Hash)
+		}
+	}
+	// sqv evaluates a key as it was at the time of the signature.
+	for _, keyID := range []uint64{signer.PrimaryKey.KeyId, key.PublicKey.KeyId} {
+		if bindingTime := k.bindingTimes[keyID]; bindingTime.After(signature.CreationTime) {
+			return fmt.Errorf("apt 3 rejects a signature that is older than the key's self-signature of %s; "+
+				"sign the suite again", bindingTime.UTC().Format(time.RFC3339))
 		}
 	}
 	if !isKeyAccepted(signer.PrimaryKey, now) || !isKeyAccepted(key.PublicKey, now) {

@@ -25,6 +25,18 @@ import (
 // ErrInconsistent reports a Debian archive whose files and indexes disagree.
 var ErrInconsistent = errors.New("inconsistent archive")
 
+// MismatchError is the [ErrInconsistent] of a file that differs from its listed size or hash.
+type MismatchError struct {
+	Path  string
+	Cause error
+}
+
+func (e *MismatchError) Error() string {
+	return fmt.Sprintf("%s: %v: %v", e.Path, ErrInconsistent, e.Cause)
+}
+
+func (*MismatchError) Unwrap() error { return ErrInconsistent }
+
 // spareFileCapacity lets the implied files join the others without a copy of all.
 const spareFileCapacity = 8192
 
@@ -52,7 +64,8 @@ type Options struct {
 	// signed each suite, and each file must have every listed hash, not only the SHA-256 one.
 	Keyring        string
 	KeyringContent []byte
-	// IsPartial omits each listed index that has no form on disk, instead of refusing the archive.
+	// IsPartial omits each listed index that has no form on disk, and each package that is absent or has an unusable
+	// entry, instead of refusing the archive.
 	IsPartial bool
 	// ReadClockRange returns two times at which each signature must be valid, and a suffix for the error.
 	ReadClockRange func() (earliest, latest time.Time, clockNote string)

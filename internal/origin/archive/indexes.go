@@ -77,7 +77,7 @@ func (r *reader) checkIndex(ctx context.Context, current *aptIndex) error {
 			return err
 		}
 	}
-	if uncompressed != nil && isUsedUncompressed(current.path) {
+	if uncompressed != nil && IsUsedUncompressed(current.path) {
 		r.OnIndex(current.path, uncompressed.Blob)
 	}
 	if !IsPoolIndex(current.path) {
@@ -111,7 +111,7 @@ func (r *reader) checkForm(
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.missingForms = append(r.missingForms, listed.Path)
-	case isUsedUncompressed(current.path):
+	case IsUsedUncompressed(current.path):
 		file, err = r.decompressIndex(ctx, source, listed, current.suite.releasePath)
 	}
 	if file == nil || err != nil {
@@ -123,8 +123,8 @@ func (r *reader) checkForm(
 	return file, r.checkOtherHashes(ctx, source, listed)
 }
 
-// isUsedUncompressed is false for the indexes that apt only requests in compressed form.
-func isUsedUncompressed(indexPath string) bool {
+// IsUsedUncompressed is false for the indexes that apt only requests in compressed form.
+func IsUsedUncompressed(indexPath string) bool {
 	name := path.Base(indexPath)
 	return !strings.HasPrefix(name, "Contents-") && path.Ext(name) != ".tar" && !strings.Contains(indexPath, ".diff/")
 }

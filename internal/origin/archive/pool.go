@@ -49,7 +49,16 @@ func (r *reader) readPoolIndex(ctx context.Context, source dirscan.File, uncompr
 func (r *reader) checkPoolFiles(ctx context.Context, content io.Reader, listingPath string) error {
 	hashers, ctx := errgroup.WithContext(ctx)
 	hashers.SetLimit(runtime.GOMAXPROCS(0))
-	readErr := ReadPoolFiles(content, listingPath, func(listed debian.File, section string) error {
+	var onDefect func(error)
+	if r.IsPartial {
+		onDefect = func(error) {}
+	}
+	readErr := ReadPoolFiles(content, listingPath, onDefect, func(listed debian.File, section string) error {
+		if r.IsPartial {
+			if _, isOnDisk := r.tree.Find(listed.Path); !isOnDisk {
+				return nil
+			}
+		}
 		fileIndex, err := r.findListed(listed, "the index")
 		if err != nil {
 			return err
@@ -62,21 +71,26 @@ func (r *reader) checkPoolFiles(ctx context.Context, content io.Reader, listingP
 	return cmp.Or(hashers.Wait(), readErr)
 }
 
-// ReadPoolFiles calls visit for each file that a Packages or Sources file lists.
-func ReadPoolFiles(content io.Reader, listingPath string, visit func(listed debian.File, section string) error) error {
+// ReadPoolFiles calls visit for each file that a Packages or Sources file lists. Unless onDefect is nil, it receives
+// the error of each unusable entry, which is then skipped, and a path may have a leading slash.
+func ReadPoolFiles(
+	content io.Reader, listingPath string, onDefect func(error), visit func(listed debian.File, section string) error,
+) error {
+	reader := debian.IndexReader{OnDefect: onDefect}
 	if path.Base(debian.TrimCompression(listingPath)) == "Sources" {
-		return debian.ReadSources(
-			content,
-			func(listed debian.File) error { return visit(listed, debian.SourceSection) },
-		)
+		return reader.ReadSources(content, func(listed debian.File) error {
+			return visit(listed, debian.SourceSection)
+		})
 	}
 	indexSection := debian.FindIndexSection(listingPath)
-	return debian.ReadPackages(content, func(listed debian.Package) error {
+	return reader.ReadPackages(content, func(listed debian.Package) error {
 		switch {
 		case listed.Name == "":
-			return fmt.Errorf("%s: %w: apt requires a Package field", listed.Path, debian.ErrMalformed)
+			return reader.ReportDefect(
+				fmt.Errorf("%s: %w: apt requires a Package field", listed.Path, debian.ErrMalformed))
 		case listed.SHA256 == index.Hash{} && listed.SHA512 == "":
-			return fmt.Errorf("%s: %w: apt requires a SHA256 or SHA512 field", listed.Path, debian.ErrMalformed)
+			return reader.ReportDefect(
+				fmt.Errorf("%s: %w: apt requires a SHA256 or SHA512 field", listed.Path, debian.ErrMalformed))
 		case listed.Architecture != indexSection:
 			return visit(listed.File, "")
 		}

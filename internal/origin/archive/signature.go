@@ -26,7 +26,8 @@ func (r *reader) verifySignatures(ctx context.Context, suites []suite) error {
 	for _, s := range suites {
 		message, signature, err := r.readSignedMessage(ctx, s.releasePath)
 		if err == nil {
-			err = cmp.Or(keyring.Verify(message, signature, earliest), keyring.Verify(message, signature, latest))
+			err = cmp.Or(keyring.Verify(message, signature, earliest, aptkeyring.BothApts),
+				keyring.Verify(message, signature, latest, aptkeyring.BothApts))
 		}
 		if err != nil {
 			return fmt.Errorf("%s: no valid signature by a key of the keyring %s: %w%s",

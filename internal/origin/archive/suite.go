@@ -82,8 +82,8 @@ func (r *reader) findListed(listed debian.File, listingPath string) (int, error)
 		return 0, fmt.Errorf("%s: %w: the file is missing, but %s lists it", listed.Path, ErrInconsistent, listingPath)
 	}
 	if size := r.tree.Files[fileIndex].Size(); size != listed.Size {
-		return 0, fmt.Errorf("%s: %w: its size is %d, but %s lists %d",
-			listed.Path, ErrInconsistent, size, listingPath, listed.Size)
+		return 0, &MismatchError{listed.Path, fmt.Errorf("its size is %d, but %s lists %d",
+			size, listingPath, listed.Size)}
 	}
 	return fileIndex, nil
 }
@@ -107,6 +107,8 @@ func (r *reader) checkOtherHashes(ctx context.Context, source dirscan.File, list
 	})
 	if err == nil {
 		r.Cache.Add(source, kind, digest)
+	} else if r.IsPartial && ctx.Err() == nil {
+		return &MismatchError{source.Path, err}
 	}
 	return err
 }
@@ -118,8 +120,8 @@ func (r *reader) needsOtherHashes(listed debian.File) bool {
 // checkHash accepts any file if expectedHash is zero.
 func checkHash(file *File, expectedHash index.Hash, listingPath string) error {
 	if file.SHA256 != expectedHash && expectedHash != (index.Hash{}) {
-		return fmt.Errorf("%s: %w: its SHA256 hash is %s, but %s lists %s",
-			file.Path, ErrInconsistent, file.SHA256, listingPath, expectedHash)
+		return &MismatchError{file.Path, fmt.Errorf("its SHA256 hash is %s, but %s lists %s",
+			file.SHA256, listingPath, expectedHash)}
 	}
 	return nil
 }

@@ -24,209 +24,269 @@ import (
 	"pkgswarm/internal/transfer/mirror"
 )
 
-// maxDownloadCount limits the concurrent requests for one suite.
-const maxDownloadCount = 4
+// storeFunc stores the object name, which the caller protects. The last of paths is its archive path. An error
+// that satisfies [isOmissible] omits the file.
+type storeFunc func(ctx context.Context, name objectName, size int64, paths ...string) error
 
-// releaseDownload copies the selected files of one release.
-type releaseDownload struct {
+// releaseCopy copies the selected files of one release.
+type releaseCopy struct {
 	*Follower
-	suite   *suite
-	release *signedRelease
+	suite       *suite
+	release     *signedRelease
+	storeObject storeFunc
 
-	// filesMutex guards the next two fields.
+	// filesMutex guards the following fields.
 	filesMutex sync.Mutex
 	files      fileSet
 	// poolFiles maps the paths that the package indexes list to their description.
 	poolFiles map[string]debian.File
+	// failures maps the path of each omitted file that the source may deliver later to the cause.
+	failures map[string]error
+	// defects describes the entries that are unusable, whatever the source delivers.
+	defects []string
 }
 
-// downloadRelease stores every selected file of release that is not yet stored, and returns the paths of all.
-func (f *Follower) downloadRelease(ctx context.Context, s *suite, release *signedRelease) (fileSet, error) {
-	indexes, err := f.config.Selection.selectIndexes(release)
-	if err != nil {
-		return nil, err
-	}
-	d := &releaseDownload{
-		Follower: f, suite: s, release: release, files: fileSet{}, poolFiles: map[string]debian.File{},
-	}
-	for filePath, content := range release.contents {
-		name := computeObjectName(content)
-		d.files[filePath] = name
-		f.protectFiles(s, fileSet{filePath: name})
-		if !f.objects.hasObject(name) {
-			if err := f.objects.writeObject(name, bytes.NewReader(content), int64(len(content))); err != nil {
-				return nil, err
+func isOmissible(err error) bool {
+	_, isFailure := errors.AsType[transferError](err)
+	return isFailure || isDenial(err)
+}
+
+// downloadRelease stores every selected file of release that the upstream delivers.
+func (f *Follower) downloadRelease(ctx context.Context, s *suite, release *signedRelease) (*candidate, error) {
+	c := f.newReleaseCopy(s, release, func(ctx context.Context, name objectName, size int64, paths ...string) error {
+		err := f.downloadObject(ctx, s, name, size, paths...)
+		if failure, isFailure := errors.AsType[transferError](err); isFailure {
+			if f.checkUpstreamAnswers(ctx, s, release) != nil {
+				return fmt.Errorf("%s: %w", paths[len(paths)-1], failure.error) // An outage ends the attempt.
 			}
 		}
-	}
-	if err := parallel.ForEachLimited(ctx, maxDownloadCount, indexes, d.downloadIndex); err != nil {
+		return err
+	})
+	if err := c.copyIndexes(ctx); err != nil {
 		return nil, err
 	}
-	f.retentionMutex.Lock()
-	s.pendingFiles = maps.Clone(d.files)
-	f.retentionMutex.Unlock()
-	return d.files, d.downloadPool(ctx)
+	f.setPendingFiles(s, c.files, len(c.failures) == 0)
+	missingFiles, missingBytes := c.listMissingFiles()
+	if len(missingFiles) > 0 {
+		defer s.remainingBytes.Store(0)
+		if err := c.reserveSpace(missingBytes); err != nil {
+			return nil, err
+		}
+		f.config.Logger.Info("downloading from the upstream", "suite", s.name, "file_count", len(missingFiles),
+			"size", humanize.Bytes(uint64(missingBytes)))
+	}
+	if err := c.copyPoolFiles(ctx, missingFiles, func(size int64) { s.remainingBytes.Add(-size) }); err != nil {
+		return nil, err
+	}
+	return c.buildCandidate(), nil
+}
+
+func (f *Follower) newReleaseCopy(s *suite, release *signedRelease, storeObject storeFunc) *releaseCopy {
+	return &releaseCopy{
+		Follower: f, suite: s, release: release, storeObject: storeObject, files: fileSet{},
+		poolFiles: map[string]debian.File{}, failures: map[string]error{},
+	}
 }
 
 func computeObjectName(content []byte) objectName {
 	return objectName(index.Hash(sha256.Sum256(content)).String())
 }
 
-// downloadIndex stores each compressed form that the upstream has, or else the uncompressed one.
-func (d *releaseDownload) downloadIndex(ctx context.Context, _ int, selected *aptIndex) error {
-	var source debian.File
-	var absenceErr error
+// copyIndexes stores the release file and the selected indexes, and lists their packages.
+func (c *releaseCopy) copyIndexes(ctx context.Context) error {
+	indexes, err := c.config.Selection.selectIndexes(c.release)
+	if err != nil {
+		return err
+	}
+	for filePath, content := range c.release.contents {
+		name := computeObjectName(content)
+		c.files[filePath] = name
+		c.protectObject(c.suite, name)
+		if !c.objects.hasObject(name) {
+			if err := c.objects.writeObject(name, bytes.NewReader(content), int64(len(content))); err != nil {
+				return err
+			}
+		}
+	}
+	return parallel.ForEachLimited(ctx, maxDownloadCount, indexes, c.copyIndex)
+}
+
+// copyIndex stores each compressed form that the source has, or else the uncompressed one. As for apt, one usable
+// form suffices.
+func (c *releaseCopy) copyIndex(ctx context.Context, _ int, selected *aptIndex) error {
+	var failure, defect error
+	var hasForm bool
 	for _, form := range selected.forms {
-		if form.Path == selected.path && source.Path != "" {
+		if form.Path == selected.path && hasForm {
 			break
 		}
 		name, err := formatObjectName(form)
 		if err != nil {
 			return err
 		}
-		d.protectFiles(d.suite, fileSet{form.Path: name})
+		c.protectObject(c.suite, name)
 		// A by-hash path stays right while the upstream synchronizes.
 		paths := []string{form.Path}
-		if d.release.HasByHashPaths {
-			paths = append(d.release.ListByHashPaths(form), form.Path)
+		if c.release.HasByHashPaths {
+			paths = append(c.release.ListByHashPaths(form), form.Path)
 		}
-		if err := d.downloadObject(ctx, name, form.Size, paths...); errors.Is(err, mirror.ErrNotFound) {
-			absenceErr = err
+		if err := c.storeObject(ctx, name, form.Size, paths...); isOmissible(err) {
+			if failure == nil || errors.Is(failure, mirror.ErrNotFound) {
+				failure = err
+			}
 			continue
 		} else if err != nil {
 			return err
 		}
-		source = form
-		d.filesMutex.Lock()
-		d.files[form.Path] = name
-		d.filesMutex.Unlock()
+		// The publish reads the first form, and no other.
+		if !hasForm {
+			if err := c.readIndex(selected, form.Path, name); err != nil {
+				if defect = fmt.Errorf("%s: %w", form.Path, err); c.objects.removeIfCorrupt(name) {
+					return defect
+				}
+				continue
+			}
+		}
+		hasForm = true
+		c.filesMutex.Lock()
+		c.files[form.Path] = name
+		c.filesMutex.Unlock()
 	}
-	switch {
-	case source.Path == "" && selected.isRequired:
-		return absenceErr
-	case source.Path == "" || !archive.IsPoolIndex(selected.path):
-		return nil
-	}
-	if err := d.readPoolIndex(source, selected.forms[len(selected.forms)-1]); err != nil {
-		name, _ := formatObjectName(source)
-		d.objects.removeIfCorrupt(name)
-		return fmt.Errorf("%s: %w", source.Path, err)
+	c.filesMutex.Lock()
+	defer c.filesMutex.Unlock()
+	switch isAbsent := errors.Is(failure, mirror.ErrNotFound); {
+	case hasForm:
+	case defect != nil && (failure == nil || isAbsent):
+		c.defects = append(c.defects, defect.Error())
+	case selected.isRequired || !isAbsent:
+		c.failures[selected.path] = failure
 	}
 	return nil
 }
 
-// readPoolIndex adds the files that source lists. It decompresses at most the size of uncompressed.
-func (d *releaseDownload) readPoolIndex(source, uncompressed debian.File) error {
-	if uncompressed.Path != debian.TrimCompression(source.Path) {
+// readIndex checks that the object name, the form of selected at formPath, expands to the listed index. It then adds
+// the files that a package index lists.
+func (c *releaseCopy) readIndex(selected *aptIndex, formPath string, name objectName) error {
+	uncompressed, isPoolIndex := selected.forms[len(selected.forms)-1], archive.IsPoolIndex(selected.path)
+	if uncompressed.Path != selected.path && isPoolIndex {
 		return errors.New("apt ignores the index, because the release lists only its compressed forms")
+	} else if uncompressed.Path != selected.path || !archive.IsUsedUncompressed(selected.path) {
+		return nil
 	}
-	sourceName, _ := formatObjectName(source)
-	compressed, err := os.Open(d.objects.formatPath(sourceName))
+	expectedName, err := formatObjectName(uncompressed)
+	if err != nil {
+		return err
+	}
+	compressed, err := os.Open(c.objects.formatPath(name))
 	if err != nil {
 		return err
 	}
 	defer compressed.Close()
-	content, err := debian.DecompressAsApt(source.Path, compressed)
+	content, err := debian.DecompressAsApt(formPath, compressed)
 	if err != nil {
 		return err
 	}
 	defer content.Close()
-	return archive.ReadPoolFiles(io.LimitReader(content, uncompressed.Size), source.Path,
-		func(listed debian.File, _ string) error {
-			name, err := formatObjectName(listed)
-			if err != nil {
-				return err
-			}
-			if strings.HasPrefix(listed.Path+"/", index.MetadataDirectory+"/") {
-				return fmt.Errorf("%s: %w: the path is reserved", listed.Path, debian.ErrMalformed)
-			}
-			d.filesMutex.Lock()
-			defer d.filesMutex.Unlock()
-			d.files[listed.Path], d.poolFiles[listed.Path] = name, listed
+	var listedFiles []debian.File
+	var defects []string
+	err = expectedName.readVerified(io.LimitReader(content, uncompressed.Size+1), func(content io.Reader) error {
+		if !isPoolIndex {
+			return nil
+		}
+		addDefect := func(defect error) { defects = append(defects, defect.Error()) }
+		return archive.ReadPoolFiles(content, formPath, addDefect, func(listed debian.File, _ string) error {
+			listedFiles = append(listedFiles, listed)
 			return nil
 		})
-}
-
-// downloadPool continues after a file that the upstream lacks, so that the next attempt needs only those.
-func (d *releaseDownload) downloadPool(ctx context.Context) error {
-	var missingFiles []debian.File
-	var missingBytes int64
-	for _, filePath := range slices.Sorted(maps.Keys(d.poolFiles)) {
-		if file := d.poolFiles[filePath]; !d.objects.hasObject(d.files[filePath]) {
-			missingFiles, missingBytes = append(missingFiles, file), missingBytes+file.Size
-		}
-	}
-	if len(missingFiles) == 0 {
-		return nil
-	}
-	if err := d.checkFreeSpace(missingBytes); err != nil {
-		return err
-	}
-	d.config.Logger.Info("downloading from the upstream", "suite", d.suite.name, "file_count", len(missingFiles),
-		"size", humanize.Bytes(uint64(missingBytes)))
-	d.suite.remainingBytes.Store(missingBytes)
-	defer d.suite.remainingBytes.Store(0)
-	failures := make([]error, len(missingFiles))
-	err := parallel.ForEachLimited(ctx, maxDownloadCount, missingFiles,
-		func(ctx context.Context, fileIndex int, file debian.File) error {
-			defer d.suite.remainingBytes.Add(-file.Size)
-			err := d.downloadObject(ctx, d.files[file.Path], file.Size, file.Path)
-			if errors.Is(err, mirror.ErrNotFound) || errors.Is(err, errWrongContent) {
-				failures[fileIndex] = err
-				return nil
-			}
-			return err
-		})
-	failures = slices.DeleteFunc(failures, func(failure error) bool { return failure == nil })
-	if err == nil && len(failures) > 0 {
-		return fmt.Errorf("the upstream lacks %d of the release's files, and may be synchronizing: %w",
-			len(failures), failures[0])
-	}
-	return err
-}
-
-// checkFreeSpace requires room for the download and for the origin's copy of it.
-func (d *releaseDownload) checkFreeSpace(downloadBytes int64) error {
-	space, err := durable.ReadSpace(string(d.objects))
+	})
 	if err != nil {
 		return err
 	}
-	freeBytes, requiredBytes := uint64(space.FreeBytes), 2*uint64(downloadBytes)
-	if freeBytes < requiredBytes {
-		return fmt.Errorf("the release needs %s in %s, but %s are free; select fewer architectures or components",
-			humanize.Bytes(requiredBytes), path.Dir(d.config.Directory), humanize.Bytes(freeBytes))
+	c.filesMutex.Lock()
+	defer c.filesMutex.Unlock()
+	c.defects = append(c.defects, defects...)
+	for _, listed := range listedFiles {
+		if err := c.addPoolFile(listed); err != nil {
+			c.defects = append(c.defects, err.Error())
+		}
 	}
 	return nil
 }
 
-// downloadObject stores the object from the first of paths that has it, unless it is stored. The caller protects it.
-func (f *Follower) downloadObject(ctx context.Context, name objectName, size int64, paths ...string) error {
-	downloadPath := func(filePath string) error {
-		body, err := f.downloader.OpenFile(ctx, filePath, !debian.IsImmutablePath(filePath))
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		err = f.objects.writeObject(name, body, size)
-		if errors.Is(err, errWrongContent) {
-			return errWrongContent // The local path is irrelevant.
-		}
+// addPoolFile returns the reason for which it omits listed. The caller holds filesMutex.
+func (c *releaseCopy) addPoolFile(listed debian.File) error {
+	name, err := formatObjectName(listed)
+	if err := errors.Join(err, index.ValidatePath(listed.Path)); err != nil {
 		return err
 	}
-	// Suites may share a file.
-	_, err, _ := f.downloads.Do(string(name), func() (_ any, err error) {
-		if f.objects.hasObject(name) {
-			return nil, nil
+	if strings.HasPrefix(listed.Path+"/", index.MetadataDirectory+"/") {
+		return fmt.Errorf("%s: the path is reserved", listed.Path)
+	}
+	previous, isListed := c.poolFiles[listed.Path]
+	if !isListed {
+		c.files[listed.Path], c.poolFiles[listed.Path] = name, listed
+	} else if previousName, _ := formatObjectName(previous); previous.Size != listed.Size ||
+		previousName != name && len(previousName) == len(name) {
+		delete(c.files, listed.Path)
+		return fmt.Errorf("%s: the indexes list different contents for the path", listed.Path)
+	}
+	return nil
+}
+
+func (c *releaseCopy) listMissingFiles() (missingFiles []debian.File, missingBytes int64) {
+	for _, filePath := range slices.Sorted(maps.Keys(c.poolFiles)) {
+		if name, isUsable := c.files[filePath]; isUsable && !c.objects.hasObject(name) {
+			file := c.poolFiles[filePath]
+			missingFiles, missingBytes = append(missingFiles, file), missingBytes+file.Size
 		}
-		for _, filePath := range paths {
-			if err = downloadPath(filePath); err == nil {
-				f.downloadedBytes.Add(size)
-				return nil, nil
-			} else if !errors.Is(err, mirror.ErrNotFound) && !errors.Is(err, errWrongContent) {
-				break
+	}
+	return missingFiles, missingBytes
+}
+
+// copyPoolFiles continues after a file that the source lacks, so that the next attempt needs only those.
+func (c *releaseCopy) copyPoolFiles(ctx context.Context, missingFiles []debian.File, onFileEnd func(size int64)) error {
+	return parallel.ForEachLimited(ctx, maxDownloadCount, missingFiles,
+		func(ctx context.Context, _ int, file debian.File) error {
+			defer onFileEnd(file.Size)
+			name, _ := formatObjectName(file)
+			err := c.storeObject(ctx, name, file.Size, file.Path)
+			if !isOmissible(err) {
+				return err
 			}
+			c.filesMutex.Lock()
+			defer c.filesMutex.Unlock()
+			delete(c.files, file.Path)
+			c.failures[file.Path] = err
+			return nil
+		})
+}
+
+// reserveSpace requires room for missingBytes and for the origin's copy of the new files, beside the room that the
+// other suites still need. It sets the suite's remainingBytes and unpublishedBytes.
+func (c *releaseCopy) reserveSpace(missingBytes int64) error {
+	var unpublishedBytes, otherBytes int64
+	for filePath, file := range c.poolFiles {
+		if _, isPublished := c.config.Origin.LookupFile(filePath); !isPublished {
+			unpublishedBytes += file.Size
 		}
-		return nil, fmt.Errorf("%s: %w", paths[len(paths)-1], err)
-	})
-	return err
+	}
+	unpublishedBytes = max(unpublishedBytes, missingBytes)
+	c.spaceMutex.Lock()
+	defer c.spaceMutex.Unlock()
+	c.suite.unpublishedBytes.Store(0)
+	for _, other := range c.suites {
+		otherBytes += other.remainingBytes.Load() + other.unpublishedBytes.Load()
+	}
+	space, err := durable.ReadSpace(string(c.objects))
+	if err != nil {
+		return err
+	}
+	freeBytes, requiredBytes := max(0, space.FreeBytes-otherBytes), missingBytes+unpublishedBytes
+	if freeBytes < requiredBytes {
+		return fmt.Errorf("the release needs %s in %s, but %s are free; select fewer architectures or components",
+			humanize.Bytes(uint64(requiredBytes)), path.Dir(c.config.Directory), humanize.Bytes(uint64(freeBytes)))
+	}
+	c.suite.remainingBytes.Store(missingBytes)
+	c.suite.unpublishedBytes.Store(unpublishedBytes)
+	return nil
 }

@@ -27,6 +27,15 @@ type objectName string
 // fileSet maps archive paths to their content.
 type fileSet map[string]objectName
 
+// objectSet has the value true for each member.
+type objectSet map[objectName]bool
+
+func (s objectSet) addFiles(files fileSet) {
+	for _, name := range files {
+		s[name] = true
+	}
+}
+
 func formatObjectName(file debian.File) (objectName, error) {
 	if file.SHA256 != (index.Hash{}) {
 		return objectName(file.SHA256.String()), nil
@@ -37,13 +46,16 @@ func formatObjectName(file debian.File) (objectName, error) {
 	return "", fmt.Errorf("%s: %w: apt requires a SHA256 or SHA512 hash", file.Path, debian.ErrMalformed)
 }
 
-// copyVerified copies content to output, and returns errWrongContent unless it is the object's.
-func (n objectName) copyVerified(output io.Writer, content io.Reader) error {
+// readVerified passes content to use, reads the rest, and returns errWrongContent unless it is the object's.
+func (n objectName) readVerified(content io.Reader, use func(io.Reader) error) error {
 	hasher := sha256.New()
 	if len(n) == hex.EncodedLen(sha512.Size) {
 		hasher = sha512.New()
 	}
-	if _, err := io.Copy(io.MultiWriter(output, hasher), content); err != nil {
+	if err := use(io.TeeReader(content, hasher)); err != nil {
+		return err
+	}
+	if _, err := io.Copy(hasher, content); err != nil {
 		return err
 	}
 	if hex.EncodeToString(hasher.Sum(nil)) != string(n) {
@@ -76,7 +88,10 @@ func (d objectDirectory) hasObjects(files fileSet) bool {
 // writeObject reads at most one byte beyond size.
 func (d objectDirectory) writeObject(name objectName, content io.Reader, size int64) error {
 	return durable.WriteStream(d.formatPath(name), 0o644, func(output io.Writer) error {
-		return name.copyVerified(output, io.LimitReader(content, size+1))
+		return name.readVerified(io.LimitReader(content, size+1), func(content io.Reader) error {
+			_, err := io.Copy(output, content)
+			return err
+		})
 	})
 }
 
@@ -87,20 +102,26 @@ func (d objectDirectory) removeIfCorrupt(name objectName) bool {
 		return false
 	}
 	defer file.Close()
-	return name.copyVerified(io.Discard, file) != nil && os.Remove(file.Name()) == nil
+	return name.readVerified(file, func(io.Reader) error { return nil }) != nil && os.Remove(file.Name()) == nil
 }
 
-// removeOthers removes the objects that none of sets has. It leaves the temporary files of running writes.
-func (d objectDirectory) removeOthers(sets ...fileSet) error {
-	isKept := map[objectName]bool{}
-	for _, files := range sets {
-		for _, name := range files {
-			isKept[name] = true
+// listObjects omits the temporary files of running writes.
+func (d objectDirectory) listObjects() (objectSet, error) {
+	entries, err := os.ReadDir(string(d))
+	names := make(objectSet, len(entries))
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), ".") {
+			names[objectName(entry.Name())] = true
 		}
 	}
-	entries, err := os.ReadDir(string(d))
-	for _, entry := range entries {
-		if name := objectName(entry.Name()); !isKept[name] && !strings.HasPrefix(entry.Name(), ".") {
+	return names, err
+}
+
+// removeOthers removes the objects that none of sets has.
+func (d objectDirectory) removeOthers(sets ...objectSet) error {
+	names, err := d.listObjects()
+	for name := range names {
+		if !slices.ContainsFunc(sets, func(kept objectSet) bool { return kept[name] }) {
 			err = cmp.Or(err, os.Remove(d.formatPath(name)))
 		}
 	}

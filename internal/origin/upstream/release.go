@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path"
+	"strings"
 	"time"
 
 	"pkgswarm/internal/format/debian"
@@ -20,8 +21,8 @@ import (
 type signedRelease struct {
 	*debian.Release
 	names releaseNames
-	// directory is the suite's archive path.
-	directory string
+	// directory is the suite's archive path, and path that of its InRelease or Release file.
+	directory, path string
 	// contents maps the archive path of InRelease, or those of Release and Release.gpg, to the content.
 	contents map[string][]byte
 }
@@ -32,37 +33,37 @@ func ReadKeyring(keyringPath string) (*aptkeyring.Keyring, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read keyring: %w", err)
 	}
-	return aptkeyring.Parse(keyringPath, content)
+	keyring, err := aptkeyring.Parse(keyringPath, content)
+	if err == nil && keyring.IsEmpty() {
+		return nil, fmt.Errorf("keyring %s has no key", keyringPath)
+	}
+	return keyring, err
+}
+
+func isSignedReleasePath(filePath string) bool {
+	return debian.IsSuiteReleasePath(strings.TrimSuffix(filePath, ".gpg"))
 }
 
 // fetchRelease returns the upstream's release of suiteName, if it is signed and valid now.
 func (f *Follower) fetchRelease(ctx context.Context, suiteName string) (*signedRelease, error) {
-	release := &signedRelease{directory: path.Join(debian.DistsDirectory, suiteName), contents: map[string][]byte{}}
-	message, signature, err := f.fetchSignedMessage(ctx, release)
+	release, message, signature, err := readSignedMessage(suiteName, func(filePath string) (io.ReadCloser, error) {
+		body, err := f.downloader.OpenFileAt(ctx, filePath, 0, true)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", filePath, err)
+		}
+		return body, nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	// The keyring's package may have been upgraded since the last check.
-	keyring, err := ReadKeyring(f.config.KeyringPath)
-	if err != nil {
+	if err := f.verifyRelease(release, message, signature); err != nil {
 		return nil, err
 	}
-	now := time.Now()
-	if err := keyring.Verify(message, signature, now); err != nil {
-		return nil, fmt.Errorf("the release has no valid signature by a key of the keyring %s: %w",
-			f.config.KeyringPath, err)
-	}
-	if release.Release, err = debian.ReadRelease(bytes.NewReader(message)); err != nil {
-		return nil, err
-	}
-	identity, err := debian.ReadReleaseIdentity(bytes.NewReader(message))
-	if err != nil {
-		return nil, err
-	}
-	release.names = releaseNames{identity.Suite, identity.Codename}
-	// As warnings, the defects lack the remedies, which only the archive's owner has.
+	// apt takes a malformed Date for an absent one. As warnings, the defects lack the remedies, which only the
+	// archive's owner has.
+	period, now := &debian.Release{Date: release.Date, ValidUntil: release.ValidUntil}, time.Now()
 	defects, _ := policy.DateRules{AllowExpired: []string{suiteName}}.CheckValidityPeriods(
-		map[string]*debian.Release{path.Join(release.directory, "Release"): release.Release},
+		map[string]*debian.Release{path.Join(release.directory, "Release"): period},
 		policy.ClockRange{Earliest: now, Latest: now, Majority: now})
 	if len(defects) > 0 {
 		return nil, fmt.Errorf("the release has expired or has an invalid date: %s", defects[0])
@@ -70,15 +71,35 @@ func (f *Follower) fetchRelease(ctx context.Context, suiteName string) (*signedR
 	return release, nil
 }
 
-// fetchSignedMessage sets release.contents.
-func (f *Follower) fetchSignedMessage(
-	ctx context.Context, release *signedRelease,
-) (message, signature []byte, err error) {
-	fetchFile := func(name string) ([]byte, error) {
-		filePath := path.Join(release.directory, name)
-		body, err := f.downloader.OpenFile(ctx, filePath, true)
+// verifyRelease sets the fields of release from message, if a key of the keyring has signed that.
+func (f *Follower) verifyRelease(release *signedRelease, message, signature []byte) error {
+	// The keyring's package may have been upgraded since the last check.
+	keyring, err := ReadKeyring(f.config.KeyringPath)
+	if err != nil {
+		return err
+	}
+	if err := keyring.Verify(message, signature, time.Now(), aptkeyring.EitherApt); err != nil {
+		return fmt.Errorf("the release has no valid signature by a key of the keyring %s: %w",
+			f.config.KeyringPath, err)
+	}
+	if release.Release, err = debian.ReadRelease(bytes.NewReader(message)); err != nil {
+		return err
+	}
+	identity, err := debian.ReadReleaseIdentity(bytes.NewReader(message))
+	release.names = releaseNames{identity.Suite, identity.Codename}
+	return err
+}
+
+// readSignedMessage returns the unverified release of suiteName, of which only the paths and contents are set.
+// openFile returns [mirror.ErrNotFound] for an absent file.
+func readSignedMessage(
+	suiteName string, openFile func(filePath string) (io.ReadCloser, error),
+) (release *signedRelease, message, signature []byte, err error) {
+	release = &signedRelease{directory: path.Join(debian.DistsDirectory, suiteName), contents: map[string][]byte{}}
+	readFile := func(filePath string) ([]byte, error) {
+		body, err := openFile(filePath)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", filePath, err)
+			return nil, err
 		}
 		defer body.Close()
 		content, err := io.ReadAll(io.LimitReader(body, debian.MaxReleaseSize))
@@ -88,16 +109,18 @@ func (f *Follower) fetchSignedMessage(
 		release.contents[filePath] = content
 		return content, nil
 	}
-	message, err = fetchFile("InRelease")
-	if err == nil {
-		return debian.SplitClearsigned(message)
-	} else if !errors.Is(err, mirror.ErrNotFound) {
-		return nil, nil, err
+	release.path = path.Join(release.directory, "InRelease")
+	message, inlineErr := readFile(release.path)
+	if inlineErr == nil {
+		message, signature, err = debian.SplitClearsigned(message)
+		return release, message, signature, err
+	} else if !errors.Is(inlineErr, mirror.ErrNotFound) {
+		return nil, nil, nil, inlineErr
 	}
-	inlineErr := err
-	if message, err = fetchFile("Release"); err != nil {
-		return nil, nil, fmt.Errorf("%w; %w", inlineErr, err)
+	release.path = path.Join(release.directory, "Release")
+	if message, err = readFile(release.path); err != nil {
+		return nil, nil, nil, fmt.Errorf("%w; %w", inlineErr, err)
 	}
-	signature, err = fetchFile("Release.gpg")
-	return message, signature, err
+	signature, err = readFile(release.path + ".gpg")
+	return release, message, signature, err
 }

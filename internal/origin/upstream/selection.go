@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"regexp"
@@ -24,9 +25,10 @@ type Selection struct {
 type aptIndex struct {
 	// path is the archive path of the uncompressed form.
 	path string
-	// forms holds the listed compressions, with archive paths. The uncompressed form is the last.
+	// forms holds the listed compressions, with archive paths, in the order in which a publish prefers them. The
+	// uncompressed form is the last.
 	forms []debian.File
-	// isRequired is set if apt's update fails without the index.
+	// isRequired is set for a package index, unless it is empty, because apt then skips it.
 	isRequired bool
 }
 
@@ -49,7 +51,7 @@ func (s Selection) selectIndexes(release *signedRelease) ([]*aptIndex, error) {
 	var indexes []*aptIndex
 	indexesByPath := map[string]*aptIndex{}
 	var hasArchitecture, hasSelectedArchitecture, hasSelectedPackages bool
-	for _, form := range slices.Backward(release.Files) {
+	for _, form := range release.Files {
 		isSelected, isPoolIndex := s.containsIndex(form.Path), archive.IsPoolIndex(form.Path)
 		section := debian.FindIndexSection("/" + form.Path)
 		hasArchitecture = hasArchitecture || isPoolIndex && section != "" && section != debian.SourceSection
@@ -61,7 +63,7 @@ func (s Selection) selectIndexes(release *signedRelease) ([]*aptIndex, error) {
 		form.Path = path.Join(release.directory, form.Path)
 		indexPath := debian.TrimCompression(form.Path)
 		if indexesByPath[indexPath] == nil {
-			indexesByPath[indexPath] = &aptIndex{path: indexPath, isRequired: isPoolIndex && section != ""}
+			indexesByPath[indexPath] = &aptIndex{path: indexPath}
 			indexes = append(indexes, indexesByPath[indexPath])
 		}
 		indexesByPath[indexPath].forms = append(indexesByPath[indexPath].forms, form)
@@ -71,7 +73,11 @@ func (s Selection) selectIndexes(release *signedRelease) ([]*aptIndex, error) {
 			"its architectures are %q", s.Architectures, s.Components, release.Architectures)
 	}
 	for _, selected := range indexes {
-		selected.isRequired = selected.isRequired || !hasSelectedArchitecture && archive.IsPoolIndex(selected.path)
+		rankForm := func(form debian.File) uint {
+			return uint(slices.Index(debian.CompressionExtensions, strings.TrimPrefix(form.Path, selected.path)))
+		}
+		slices.SortFunc(selected.forms, func(a, b debian.File) int { return cmp.Compare(rankForm(a), rankForm(b)) })
+		selected.isRequired = archive.IsPoolIndex(selected.path) && selected.forms[len(selected.forms)-1].Size > 0
 	}
 	return indexes, nil
 }

@@ -15,17 +15,17 @@ func TestSelectIndexesCopiesOnlyTheSelection(t *testing.T) {
 		main/binary-amd64/Packages.diff/Index main/binary-amd64/Packages.diff/T-1.gz main/binary-amd64/Packages.xz
 		main/binary-i386/Packages main/debian-installer/binary-amd64/Packages main/i18n/Translation-en
 		main/installer-amd64/current/images/SHA256SUMS main/source/Sources`) {
-		release.Files = append(release.Files, debian.File{Path: filePath})
+		release.Files = append(release.Files, debian.File{Path: filePath, Size: 1})
 	}
 	// "!" marks a required index. No index means a refusal.
 	for _, testCase := range []struct {
 		selection Selection
 		expected  string
 	}{
-		{Selection{}, `!contrib/binary-amd64/Packages main/Contents-amd64 main/binary-all/Packages
+		{Selection{}, `!contrib/binary-amd64/Packages main/Contents-amd64 !main/binary-all/Packages
 			!main/binary-amd64/Packages main/binary-amd64/Packages.diff/Index !main/binary-i386/Packages
 			main/i18n/Translation-en`},
-		{Selection{[]string{"i386", "source"}, []string{"main"}}, `main/Contents-source main/binary-all/Packages
+		{Selection{[]string{"i386", "source"}, []string{"main"}}, `main/Contents-source !main/binary-all/Packages
 			!main/binary-i386/Packages main/i18n/Translation-en !main/source/Sources`},
 		{Selection{Architectures: []string{"all"}}, "!main/binary-all/Packages main/i18n/Translation-en"},
 		{Selection{Architectures: []string{"amd46"}}, ""},

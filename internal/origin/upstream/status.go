@@ -22,6 +22,8 @@ type Status struct {
 	ReleaseTimes map[string]time.Time `json:"release_time_by_suite"`
 	// Errors describes each suite whose last attempt failed.
 	Errors []string `json:"errors"`
+	// Omissions describes each suite that is published without some of its files.
+	Omissions []string `json:"omissions"`
 }
 
 // ReadStatus returns nil if f is nil.
@@ -33,7 +35,7 @@ func (f *Follower) ReadStatus() *Status {
 	defer f.mutex.Unlock()
 	status := &Status{
 		URL: f.config.URL, DownloadedBytes: f.downloadedBytes.Load(), ReleaseTimes: map[string]time.Time{},
-		Errors: []string{},
+		Errors: []string{}, Omissions: []string{},
 	}
 	for _, s := range f.suites {
 		status.RemainingBytes += s.remainingBytes.Load()
@@ -42,6 +44,9 @@ func (f *Follower) ReadStatus() *Status {
 		}
 		if s.record.Files != nil {
 			status.ReleaseTimes[s.name] = s.record.Date
+		}
+		if s.record.Omission != "" {
+			status.Omissions = append(status.Omissions, s.name+": "+s.record.Omission)
 		}
 		if s.lastErr != nil {
 			status.Errors = append(status.Errors, fmt.Sprintf("%s: %v", s.name, s.lastErr))
@@ -74,6 +79,9 @@ func (f *Follower) CheckSuites() (findings []monitoring.Finding) {
 		case s.record.describeMismatch(s.name) != "":
 			finding.Message = s.name + ": " + s.record.describeMismatch(s.name)
 			finding.Fix = "check that the upstream has the expected suite there"
+		case s.record.Omission != "":
+			finding.Message = s.name + ": " + s.record.Omission
+			finding.Fix = "tell the upstream's operator, or select only what the upstream has"
 		default:
 			finding.Severity = monitoring.OK
 			finding.Message = fmt.Sprintf("%s: the release of %s is published; last checked at %s",

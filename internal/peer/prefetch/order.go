@@ -57,7 +57,9 @@ func (s Suite) visitPackages(ctx context.Context, readEntry ReadFunc, visit func
 				return err
 			}
 			defer packages.Close()
-			return debian.ReadPackages(packages, func(available debian.Package) error {
+			// The archive of serve can have unusable entries.
+			reader := debian.IndexReader{OnDefect: func(error) {}}
+			return reader.ReadPackages(packages, func(available debian.Package) error {
 				visit(available)
 				return nil
 			})
