@@ -241,17 +241,14 @@ func (p *peer) createNetworkComponents() error {
 	var serverDialer transport.UpgradeDialer
 	p.exchange = exchange.New(exchange.Config{
 		ID: identity.ID(), Store: p.store, Logger: p.logger, Servers: p.servers,
-		IsMirror:             p.exporter != nil || p.replicaKey != index.PublicKey{},
-		HasSite:              p.config.hasSite(),
-		HasSiteCache:         p.config.SiteCache != "",
-		OnFetch:              p.siteCache.RequestSession,
-		ForbidsOriginSession: p.config.Sharing == SharingLAN,
-		Announce:             func(announce discovery.Announce) { p.tracker.Announce(announce) },
-		Connect:              p.endpoint.Connect,
+		IsMirror:            p.exporter != nil || p.replicaKey != index.PublicKey{},
+		HasSite:             p.config.hasSite(),
+		HasSiteCache:        p.config.SiteCache != "",
+		OnFetch:             p.siteCache.RequestSession,
+		LimitsOriginSession: p.config.Sharing == SharingLAN,
+		Announce:            func(announce discovery.Announce) { p.tracker.Announce(announce) },
+		Connect:             p.endpoint.Connect,
 		DialContentServer: func(ctx context.Context, server index.ContentServer) (*transport.Conn, error) {
-			if p.config.Sharing == SharingLAN {
-				return nil, errors.New("sharing mode lan forbids a session with the origin or a replica")
-			}
 			return serverDialer.Dial(ctx, identity, server.SessionURL)
 		},
 		ResolveKey:        p.locateKey,

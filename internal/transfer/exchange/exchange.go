@@ -73,8 +73,8 @@ type Config struct {
 	Announce          func(discovery.Announce)
 	Connect           func(discovery.Contact)
 	DialContentServer func(context.Context, index.ContentServer) (*transport.Conn, error)
-	// ForbidsOriginSession is set if DialContentServer always fails, so that no download waits for that session.
-	ForbidsOriginSession bool
+	// LimitsOriginSession is that of [scheduler.Config].
+	LimitsOriginSession bool
 	// ResolveKey looks up a blob that a neighbor asks this node to relay.
 	ResolveKey func(index.BlobKey) (index.Location, bool)
 	// OnMissing, if not nil, is told of a blob that a neighbor needs and the store lacks. It must not block.
@@ -178,7 +178,7 @@ func New(config Config) *Exchange {
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.scheduler = scheduler.New(scheduler.Config{
 		ID: config.ID, Effects: effects{e}, IsOrigin: config.IsOrigin, IsMirror: config.IsMirror,
-		HasSite: config.HasSite, HasSiteCache: config.HasSiteCache,
+		HasSite: config.HasSite, HasSiteCache: config.HasSiteCache, LimitsOriginSession: config.LimitsOriginSession,
 		InboundLimit: e.downloadLimit.CountAvailableBytes,
 		Random:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})

@@ -50,7 +50,8 @@ func (e effects) FetchFromServer(request *scheduler.ServerRequest) {
 func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerRequest, err error) {
 	e.stats.ServerTransferCount--
 	d.serverErr = err
-	hasExcludedServer := errors.Is(err, mirror.ErrTLSRequired) && !e.config.ForbidsOriginSession
+	hasClient := slices.ContainsFunc(d.waiters, func(w *waiter) bool { return w.demand.Client != 0 })
+	hasExcludedServer := errors.Is(err, mirror.ErrTLSRequired) && (hasClient || !e.config.LimitsOriginSession)
 	if hasExcludedServer && request.FromOrigin {
 		e.scheduler.RequireOriginSession(request)
 	}

@@ -45,6 +45,9 @@ func (s *Scheduler) IsOriginOverdue(request *ServerRequest) bool {
 
 // allowsOriginSession is false for a passive node that can use HTTP, because it would not forward a first copy.
 func (s *Scheduler) allowsOriginSession(d *download) bool {
+	if s.LimitsOriginSession {
+		return d.servers.requiresOriginSession && d.hasClient()
+	}
 	return !s.isPassive() || d.servers.requiresOriginSession || d.servers.bypassesPeers
 }
 

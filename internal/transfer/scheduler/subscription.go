@@ -160,6 +160,9 @@ func (s *Scheduler) releaseBlob(b *blobState) {
 }
 
 func (s *Scheduler) addSubscription(n *neighbor, key index.BlobKey) error {
+	if s.LimitsOriginSession && n.kind == contentServerNeighbor {
+		return nil
+	}
 	sub := n.subscriptions.get(key)
 	if sub == nil {
 		if len(n.subscriptions.values) >= maxSubscriptions {
