@@ -31,6 +31,11 @@ func (p *peer) createHeadSource() *headsource.Source {
 			defer pool.Close()
 			pool.FetchStates(ctx, onState)
 		},
+		LacksExport: func(ctx context.Context, mirrorURL string) bool {
+			pool := p.newTemporaryPool([]string{mirrorURL})
+			defer pool.Close()
+			return pool.IsAbsentEverywhere(ctx, export.MarkerPath)
+		},
 		EstimateSwarmSize: func() int { return p.tracker.SwarmSize() },
 		ConnectNeighbors:  p.connectNeighbors,
 		OnProgress:        p.handleHeadProgress,

@@ -129,3 +129,6 @@ func (e *Exporter) ReadHeadState(swarm *index.Swarm) *index.SignedState {
 	}
 	return nil
 }
+
+// MarkerPath is the file that every exported tree and every copy of one has.
+const MarkerPath = markerPath

@@ -87,17 +87,32 @@ func (q *serverQuery) queryOrigin(ctx context.Context) {
 }
 
 func (q *serverQuery) queryMirrors(ctx context.Context, mirrorURLs []string) {
-	onNewestHead := q.confirmHead
 	if q.config.HasExport {
-		onNewestHead = func() {}
-	}
-	if q.fetchStates(ctx, mirrorURLs, onNewestHead) {
+		q.queryMirrorsOfExporter(ctx, mirrorURLs)
+	} else if q.fetchStates(ctx, mirrorURLs, q.confirmHead) {
 		q.hasMirrorAnswer.Store(true)
 	}
 	// A query that the origin's confirmation has canceled says nothing about a slow mirror.
 	if hasAnswer := q.hasMirrorAnswer.Load(); hasAnswer || !errors.Is(context.Cause(ctx), context.Canceled) {
 		q.areMirrorsUnreachable.Store(!hasAnswer)
 	}
+}
+
+// queryMirrorsOfExporter accepts a confirmation only from a mirror that cannot be a copy of this peer's export.
+func (q *serverQuery) queryMirrorsOfExporter(ctx context.Context, mirrorURLs []string) {
+	var requests sync.WaitGroup
+	for _, mirrorURL := range mirrorURLs {
+		requests.Go(func() {
+			var hasNewestHead bool
+			if q.fetchStates(ctx, []string{mirrorURL}, func() { hasNewestHead = true }) {
+				q.hasMirrorAnswer.Store(true)
+			}
+			if hasNewestHead && q.config.LacksExport(ctx, mirrorURL) {
+				q.confirmHead()
+			}
+		})
+	}
+	requests.Wait()
 }
 
 func (q *serverQuery) confirmHead() {

@@ -28,8 +28,10 @@ type Config struct {
 	Contacts []discovery.Contact
 	// ReplicaKey is zero unless the peer is one of the roster's replicas.
 	ReplicaKey index.PublicKey
-	// HasExport is set on an exporting peer. Any mirror may serve that export, so none confirms the peer's head.
+	// HasExport is set on an exporting peer. A mirror may serve that export or a copy of it, and then confirms nothing.
 	HasExport bool
+	// LacksExport reports whether the mirror says that it serves no exported tree. Only HasExport requires it.
+	LacksExport func(ctx context.Context, mirrorURL string) bool
 	// PollInterval is the longest time between two polls in a small swarm while no tracker can be relied on.
 	PollInterval time.Duration
 	Logger       *slog.Logger

@@ -7,6 +7,7 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -161,6 +162,14 @@ func (p *Pool) FetchPrefix(
 		request := newPrefixRequest(formatDistinctURL(target.formatURL(path), minute), length, p.options.StallTimeout)
 		request.requiresTLS = requiresTLS
 		return p.client.fetchBody(ctx, request, length)
+	})
+}
+
+// IsAbsentEverywhere reports whether every mirror says that it has no file at path.
+func (p *Pool) IsAbsentEverywhere(ctx context.Context, path string) bool {
+	return !slices.ContainsFunc(p.listServers(Mirrors), func(target *server) bool {
+		_, err := p.client.fetchBody(ctx, newPrefixRequest(target.formatURL(path), 1, p.options.StallTimeout), 1)
+		return !errors.Is(err, ErrNotFound) || errors.Is(err, errForbidden)
 	})
 }
 
