@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -14,8 +15,9 @@ const releaseOnlySettings = `Acquire::Retries "0";
 #clear APT::Update;
 `
 
-// HookQuery runs apt-get from one of apt's hooks, whose environment selects the same configuration.
+// HookQuery runs apt-get from one of apt's hooks.
 type HookQuery struct {
+	Configuration Configuration
 	// Directory is temporary, and apt's sandbox user can enter it.
 	Directory string
 }
@@ -25,6 +27,7 @@ func (q HookQuery) runAptGet(ctx context.Context, settings string, arguments ...
 	if err := os.WriteFile(settingsPath, []byte(querySettings+settings), 0o600); err != nil {
 		return nil, err
 	}
+	arguments = slices.Concat(q.Configuration.formatDirectoryOptions(), arguments)
 	command := exec.CommandContext(ctx, "apt-get", append(arguments, "--config-file="+settingsPath)...)
 	command.Env = append(os.Environ(), "PKGSWARM_USE_STOCK_METHOD=1")
 	return readOutputLines(command)

@@ -9,17 +9,25 @@ import (
 	"time"
 )
 
+// formatDirectoryOptions returns the arguments that make another apt-get read the files that c names.
+func (c Configuration) formatDirectoryOptions() (arguments []string) {
+	for _, name := range []string{
+		"Dir", "Dir::Etc", "Dir::Etc::sourcelist", "Dir::Etc::sourceparts", "Dir::State", "Dir::State::lists",
+		"Dir::State::status",
+	} {
+		arguments = append(arguments, "--option="+name+"="+c.Lookup(name))
+	}
+	return arguments
+}
+
 // querySources returns a line in format for each index of the sources in the files that c names, without duplicates.
 // It reads the package lists in listsDirectory.
 func (c Configuration) querySources(
 	ctx context.Context, listsDirectory, format string, arguments ...string,
 ) ([]string, error) {
-	arguments = append(arguments, "indextargets", "--format="+format,
+	arguments = append(slices.Concat(c.formatDirectoryOptions(), arguments), "indextargets", "--format="+format,
 		"--option=Dir::State::lists="+listsDirectory, "--option=Dir::State::status="+os.DevNull,
 		"--option=Dir::Cache::pkgcache=", "--option=Dir::Cache::srcpkgcache=")
-	for _, name := range []string{"Dir", "Dir::Etc", "Dir::Etc::sourcelist", "Dir::Etc::sourceparts"} {
-		arguments = append(arguments, "--option="+name+"="+c.Lookup(name))
-	}
 	// runQuery needs /proc, which a chroot may lack. indextargets takes no lock, writes no log and runs no hook.
 	lines, err := readOutputLines(exec.CommandContext(ctx, "apt-get", arguments...))
 	slices.Sort(lines)

@@ -2,6 +2,7 @@ package aptconfig
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,6 +36,12 @@ func (s System) LocateLists(ctx context.Context, readMirrorList MirrorListReader
 		return configuration.LocateLists(ctx, readMirrorList)
 	}
 	return Lists{Directory: s.resolvePath(listsDirectory)}
+}
+
+// IsRootEnabled reports whether [System.Enable] has run for the root whose lists the running apt updates.
+func (c Configuration) IsRootEnabled() bool {
+	_, err := os.Stat(System{Root: c.Lookup("Dir")}.resolvePath(settingsPath))
+	return !errors.Is(err, os.ErrNotExist)
 }
 
 // LocateList returns the path of the list that apt uses at present, and that has the base name of path.

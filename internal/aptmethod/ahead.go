@@ -39,10 +39,11 @@ func (m *method) describeUpdate(d *download) ahead.Update {
 	})
 	now, endTime := time.Now(), m.configuration.ReadValidityEnd(release.Date, release.ValidUntil)
 	return ahead.Update{
-		Peer:        ahead.ReadRelease(d.outputPath() + peerSuffix),
-		Present:     ahead.ReadRelease(m.lists.LocateList(d.outputPath())),
-		IsValidNow:  err == nil && !release.Date.After(now) && (endTime.IsZero() || endTime.After(now)),
-		IsAuthentic: func() bool { return m.isAuthentic(d) },
+		Peer:         ahead.ReadRelease(d.outputPath() + peerSuffix),
+		Present:      ahead.ReadRelease(m.lists.LocateList(d.outputPath())),
+		IsValidNow:   err == nil && !release.Date.After(now) && (endTime.IsZero() || endTime.After(now)),
+		IsAptEnabled: m.configuration.IsRootEnabled(),
+		IsAuthentic:  func() bool { return m.isAuthentic(d) },
 		HasSelectedIndexes: func() bool {
 			for _, availability := range d.release.queryIndexes() {
 				if availability != aptprotocol.AvailabilityListed && availability != aptprotocol.AvailabilityStored {
@@ -94,24 +95,26 @@ func (m *method) explainAheadFailure(d *download, message child.Message) child.M
 }
 
 // canReachServer reports whether apt's own method, with apt's proxy and credentials, reaches the origin or a replica.
-// It requests an absent index of the suite of d, which package proxies pass on. A busy server refuses that request as
-// a proxy does for an unreachable one, but still sends its signed state.
+// Its signed state proves that, and a busy server still sends it. A package proxy refuses that path, and passes on
+// the request for an absent index of the suite of d.
 func (m *method) canReachServer(d *download, timeout time.Duration) bool {
+	overrides := aptprotocol.LoadOverrides(m.configuration)
+	swarm := index.Swarm{Name: overrides.SwarmName, RootKey: overrides.RootKey}
 	serverURL, _ := m.probeServers(m.listServerURLs(d), timeout, func(serverURL string, pool *child.Pool) bool {
 		if m.configuration.HasCredentialFiles() {
 			pool = m.credentialChildren
 		}
-		absentPath := debian.FormatByHashPath(d.Path, index.Hash{})
-		switch m.fetchProbe(serverURL, absentPath, probeOutputPath, pool).LookupValue("FailReason") {
-		case "HttpError404":
-			return true
-		case "HttpError503":
-			outputPath := fmt.Sprintf("%s.probe-%.8x", d.outputPath(), sha256.Sum256([]byte(serverURL)))
-			defer os.Remove(outputPath)
-			return m.fetchProbe(serverURL, index.StatePath, outputPath, pool).HasStatus(child.StatusDone)
-		default:
-			return false
+		outputPath := fmt.Sprintf("%s.probe-%.8x", d.outputPath(), sha256.Sum256([]byte(serverURL)))
+		os.Remove(outputPath) // apt's own method would resume it.
+		defer os.Remove(outputPath)
+		result := m.fetchProbe(serverURL, index.StatePath, outputPath, pool)
+		if result.LookupValue("FailReason") == "HttpError403" {
+			result = m.fetchProbe(serverURL, debian.FormatByHashPath(d.Path, index.Hash{}), probeOutputPath, pool)
+			return result.LookupValue("FailReason") == "HttpError404"
 		}
+		encoded, _ := foreignfile.ReadFile(outputPath, index.MaxStateSize)
+		_, err := swarm.VerifyState(encoded)
+		return err == nil
 	})
 	return serverURL != ""
 }

@@ -24,7 +24,7 @@ func ReviewAheadLists(ctx context.Context, firstMessage child.Message) (listPath
 	defer p.close()
 	m := p.methods[firstMessage.ParseConfiguration().Settings().Name]
 	err = m.aheadRecords.RemoveObsolete()
-	query := aptconfig.HookQuery{}
+	query := aptconfig.HookQuery{Configuration: m.configuration}
 	createDirectory := sync.OnceValue(func() (err error) {
 		if query.Directory, err = os.MkdirTemp("", "pkgswarm-review-"); err != nil {
 			return err

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"pkgswarm/internal/aptmethod/ahead"
 	"pkgswarm/internal/aptmethod/child"
 	"pkgswarm/internal/foreignfile"
@@ -92,8 +94,8 @@ func (m *method) offerPeerRelease(d *download, update ahead.Update, warnings ...
 	m.recordAhead(d, update.Mirror.Date)
 	os.Remove(d.outputPath() + mirrorSuffix)
 	// apt sends this time in If-Modified-Since, so a later one than the signed Date would hide the mirror's updates.
-	signedTime := cmp.Or(update.Peer.Date, time.Unix(1, 0))
-	_ = os.Chtimes(d.outputPath()+peerSuffix, signedTime, signedTime) // If the file is gone, the rename fails.
+	signedTime := unix.NsecToTimeval(cmp.Or(update.Peer.Date, time.Unix(1, 0)).UnixNano())
+	_ = unix.Lutimes(d.outputPath()+peerSuffix, []unix.Timeval{signedTime, signedTime}) // The rename then fails too.
 	m.servedSignatures.Store(d.Path+".gpg", d.release.signature)
 	for _, text := range warnings {
 		m.sendToApt(d, child.NewMessage(child.StatusWarning, d.uri()).WithHeader("Message", text))

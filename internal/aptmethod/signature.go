@@ -11,6 +11,7 @@ import (
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
 	"pkgswarm/internal/foreignfile"
+	"pkgswarm/internal/format/debian"
 )
 
 // sqvPath is the program that apt 3 prefers to gpgv.
@@ -28,8 +29,9 @@ func rememberKeyring(d *download) {
 // apt accepts for this source, unless the machine's owner has named the source and apt has found it unsigned.
 func (m *method) isAuthentic(d *download) bool {
 	peerPath := d.outputPath() + peerSuffix
-	content, _ := os.ReadFile(peerPath)
-	if present, err := os.ReadFile(m.lists.LocateList(d.outputPath())); err == nil && bytes.Equal(present, content) {
+	content, _ := foreignfile.ReadFile(peerPath, debian.MaxReleaseSize)
+	present, err := foreignfile.ReadFile(m.lists.LocateList(d.outputPath()), debian.MaxReleaseSize)
+	if err == nil && bytes.Equal(present, content) {
 		return true
 	}
 	_, isNamed := m.settings.NamedURLs.FindPath(d.repositoryURI(), d.uri())

@@ -1,5 +1,6 @@
 #!/bin/sh
-# Written by "pkgswarm apt enable". apt runs it with the argument "before" or "after" around each update.
+# Written by "pkgswarm apt enable". apt runs it with the argument "before" or "after" around each update,
+# and with its process ID.
 # On hold, it deletes the lists of later generations. The update of another user does not touch the system's lists.
 # shellcheck disable=SC3067 # dash and bash have -O.
 [ -x '@PROGRAM@' ] && [ -O '@SCRIPT_DIRECTORY@' ] || exit 0
@@ -13,10 +14,15 @@ for path in '@LISTS_DIRECTORY@'/*_'@PLAIN_LIST@'; do
 	[ "$1" != before ] || [ ! -e "$path" ] || [ -s "$path" ] || rm -f "$path"
 done
 [ "$1" != before ] || renew_copies
+apt_id=$2
 # Lists that are ahead of the mirror return to its own if the swarm cannot deliver. The update proceeds after a failure.
-for path in '@AHEAD_PREFIX@'*; do
-	[ "$1" != before ] || [ ! -e "$path" ] || ! can_start_program || run_program review-ahead-lists
-	break
-done
+if [ "$1" = before ] && can_start_program; then
+	lists_directory=''
+	eval "$(run_apt_config shell lists_directory Dir::State::lists/d)"
+	for path in "$lists_directory"'@AHEAD_NAME@'*; do
+		[ ! -e "$path" ] || run_program review-ahead-lists
+		break
+	done
+fi
 is_on_hold && can_start_program || exit 0
 run_program remove-later-lists || [ "$1" = before ]

@@ -54,10 +54,19 @@ fork_error="pkgswarm: too few free processes to check for withdrawals; raise 'ul
 
 print_limit_error() { printf '%s\n' "$limit_error" >&2; }
 
+# run_apt_config runs apt-config. If apt_id is the process ID of apt or apt-get, it adds the settings on that command
+# line, which apt does not pass to an update's hooks.
+apt_id=''
+run_apt_config() {
+	[ -n "$apt_id" ] && [ -r "/proc/$apt_id/cmdline" ] || { apt-config "$@"; return; }
+	sed -znE '1{\,(^|/)apt(-get)?$,!q}; /^(-[oc]|--option|--config-file)$/{N;p;d}; /^(-[oc].|--(option|config-file)=)/p' \
+		"/proc/$apt_id/cmdline" | xargs -0 apt-config "$@"
+}
+
 # print_configuration prints apt's settings as version 2 of its hook protocol does.
 print_configuration() {
 	echo 'VERSION 2'
-	apt-config dump --no-empty --format='%F=%V%n'
+	run_apt_config dump --no-empty --format='%F=%V%n'
 	echo
 }
 

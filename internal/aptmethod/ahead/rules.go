@@ -17,6 +17,8 @@ type Update struct {
 	HasMirrorFailed bool
 	// IsValidNow is set if the machine's clock is within the validity of the peer's file.
 	IsValidNow bool
+	// IsAptEnabled is set unless the lists belong to another root, whose own apt does not use pkgswarm.
+	IsAptEnabled bool
 
 	// The slow checks may run concurrently.
 	// IsAuthentic reports whether the peer's file may decide what apt installs from this source.
@@ -33,7 +35,7 @@ func (u Update) UsesPeerRelease() bool {
 	switch {
 	case u.IsOnHold:
 		return u.IsAuthentic()
-	case !u.IsValidNow:
+	case !u.IsValidNow || !u.IsAptEnabled:
 		return false
 	case !u.HasMirrorFailed && !u.Peer.IsLaterVersionOf(u.Mirror):
 		return false

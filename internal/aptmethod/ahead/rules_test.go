@@ -24,6 +24,7 @@ func TestAptGetsThePeersReleaseOnlyIfItCanFinishWithIt(t *testing.T) {
 		"forged":          func(u *Update) { u.IsAuthentic = returnFalse },
 		"expired":         func(u *Update) { u.IsValidNow = false },
 		"index is absent": func(u *Update) { u.HasSelectedIndexes = returnFalse },
+		"other root":      func(u *Update) { u.IsAptEnabled = false },
 		"no server":       func(u *Update) { u.CanDownloadPackages = returnFalse },
 		"other Suite":     func(u *Update) { u.Peer.Suite = "s-proposed" },
 		"other Codename":  func(u *Update) { u.Peer.Codename = "other" },
@@ -48,7 +49,7 @@ func TestAptGetsThePeersReleaseOnlyIfItCanFinishWithIt(t *testing.T) {
 			func(u *Update) { u.IsOnHold, u.Mirror = true, describeRelease(4) },
 			map[string]bool{
 				"none": true, "expired": true, "index is absent": true, "no server": true, "other Suite": true,
-				"other Codename": true, "other Label": true,
+				"other Codename": true, "other Label": true, "other root": true,
 			},
 		},
 	} {
@@ -56,6 +57,7 @@ func TestAptGetsThePeersReleaseOnlyIfItCanFinishWithIt(t *testing.T) {
 			update := Update{
 				Peer: describeRelease(3), Mirror: describeRelease(2), Present: describeRelease(1), IsValidNow: true,
 				IsAuthentic: returnTrue, HasSelectedIndexes: returnTrue, CanDownloadPackages: returnTrue,
+				IsAptEnabled: true,
 			}
 			test.change(&update)
 			addDefect(&update)

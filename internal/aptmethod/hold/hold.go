@@ -65,13 +65,22 @@ func (h Hold) FindRefusal(acquire child.Message, contentPath string, isPeerOnHol
 		text = "not updated, because " + aptconfig.OverridesName + " is unreadable and the pkgswarm peer may be on " +
 			"hold; restart the peer, or run 'pkgswarm doctor'"
 	}
-	if acquire.LookupValue("Last-Modified") == "" {
+	if acquire.LookupValue("Last-Modified") == "" || h.precedesPeer(acquire) {
 		return []child.Message{child.NewMessage(child.StatusFailure, uri).WithHeader("Message", text)}
 	}
 	return []child.Message{
 		child.NewMessage(child.StatusWarning, uri).WithHeader("Message", text),
 		child.NewMessage(child.StatusDone, uri).WithHeader("Filename", outputPath).WithHeader("IMS-Hit", "true"),
 	}
+}
+
+// precedesPeer reports whether acquire is for a local entry of the archive's mirror list, and a failure would lead apt
+// to an entry for which the method asks the peer.
+func (h Hold) precedesPeer(acquire child.Message) bool {
+	usesHTTP := func(uri string) bool { return strings.HasPrefix(uri, "http:") || strings.HasPrefix(uri, "https:") }
+	repositoryURI := acquire.LookupValue("Target-Repo-URI")
+	return !usesHTTP(acquire.LookupValue("URI")) && h.archiveURLs.ContainsSource(repositoryURI) &&
+		slices.ContainsFunc(aptconfig.ListLocations(repositoryURI)[1:], usesHTTP)
 }
 
 // isInArchive reports whether acquire names the archive itself. That covers what has no recorded identity:

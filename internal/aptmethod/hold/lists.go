@@ -1,14 +1,19 @@
 package hold
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/sha512"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/format/debian"
 )
 
 // ErrLaterLists reports package lists of a later generation than the held one.
@@ -39,8 +44,37 @@ func (h Hold) listLaterReleases(listsDirectory string, names []string) []string 
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return !aptconfig.IsReleaseList(name) || !h.isLaterRelease(filepath.Join(listsDirectory, name)) ||
+		releasePath := filepath.Join(listsDirectory, name)
+		return !aptconfig.IsReleaseList(name) || !h.isLaterRelease(releasePath) && !h.hasChangedLink(releasePath) ||
 			(h.isOtherList != nil && h.isOtherList(name))
+	})
+}
+
+// hasChangedLink reports whether the release file at releasePath is of a held suite, and one of its indexes is a link
+// to other content than it lists. apt links an uncompressed index of a file: source, so that changes without an update.
+func (h Hold) hasChangedLink(releasePath string) bool {
+	content, _ := os.ReadFile(releasePath)
+	identity, _ := debian.ReadReleaseIdentity(bytes.NewReader(content))
+	if !slices.ContainsFunc(h.overrides.HeldReleases, identity.IsSameSuite) {
+		return false
+	}
+	release, err := debian.ReadRelease(bytes.NewReader(content))
+	return err == nil && slices.ContainsFunc(release.Files, func(file debian.File) bool {
+		listPath := aptconfig.CutReleaseName(releasePath) + aptconfig.FormatListName(file.Path)
+		if _, err := os.Readlink(listPath); err != nil {
+			return false
+		}
+		list, err := os.Open(listPath)
+		if err != nil {
+			return false // apt does not read it either.
+		}
+		defer list.Close()
+		hasher, expected := sha256.New(), fmt.Sprintf("%x", file.SHA256[:])
+		if file.SHA512 != "" {
+			hasher, expected = sha512.New(), file.SHA512
+		}
+		_, err = io.Copy(hasher, io.LimitReader(list, file.Size+1))
+		return err != nil || fmt.Sprintf("%x", hasher.Sum(nil)) != expected
 	})
 }
 
