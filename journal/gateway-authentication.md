@@ -15,6 +15,14 @@ and endless interim responses or headers before the signature.
 - The record says which signature is required, so a response cannot downgrade it. The peer writes that into its state directory; the copy records the strongest that it has seen.
 - A container's copy records the key at `apt enable`, or else at the first update. Behind a port forwarder the addresses differ, so only the challenge's signature is required there.
 
+The cost is below the noise. These are medians of 15 alternating runs of apt 3 on a loaded host, with every file stored at the peer:
+
+| | Release 0.3.0 | Before the change | After |
+|---|---|---|---|
+| `apt-get update` | 151 ms | 154 ms | 135 ms |
+| Download of 1 package | 98 ms | 103 ms | 100 ms |
+| Download of 500 packages of 50 kB | 514 ms | 492 ms | 463 ms |
+
 A container cannot tell a new peer from an impostor. Signing the gateway key with a swarm key would not help, because anybody can run a peer.
 So after a reset or a downgrade of the peer, or on another host, it uses its mirror and prints the command to run. In release 0.3.0 it followed any peer of the swarm.
 

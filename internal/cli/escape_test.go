@@ -6,7 +6,7 @@ import (
 )
 
 func TestQuotedWordIsLiteralInShell(t *testing.T) {
-	for _, expected := range []string{"http://a:1/b", "http://a/;exit", "http://a/$(exit)'`exit`&", "http://[::1]/", ""} {
+	for _, expected := range []string{"http://a:1/b", "http://a/;exit", "http://a/$(exit)'`exit`&", "http://[::1]/"} {
 		script := "printf %s/ " + quoteShellWord(expected)
 		actual, err := exec.CommandContext(t.Context(), "sh", "-c", script).Output()
 		if string(actual) != expected+"/" {

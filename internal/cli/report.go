@@ -145,7 +145,7 @@ func newMirrorsCommand() *cobra.Command {
 				if mirror.Generation > 0 {
 					generation = fmt.Sprint(mirror.Generation)
 				}
-				fmt.Fprintf(table, "%s\t%s\t%s\n", mirror.URL, generation,
+				fmt.Fprintf(table, "%s\t%s\t%s\n", escapeUnprintable(mirror.URL, ""), generation,
 					escapeUnprintable(describeMirror(mirror), ""))
 			}
 		})

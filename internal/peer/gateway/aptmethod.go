@@ -90,7 +90,8 @@ func (g *gateway) openFile(ctx context.Context, request *http.Request) (File, er
 func (g *gateway) resetHeader(header http.Header, request *http.Request) {
 	clear(header)
 	if challenge := request.Header.Get(aptprotocol.ChallengeHeader); challenge != "" && g.Key != nil {
-		aptprotocol.SignChallenge(header, g.Key, challenge, request.Context().Value(http.LocalAddrContextKey).(net.Addr))
+		localAddress := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
+		aptprotocol.SignChallenge(header, g.Key, challenge, localAddress)
 	}
 	if isFromAptMethod(request) && g.IsOnHold != nil && g.IsOnHold() {
 		header.Set(aptprotocol.HoldHeader, "true")
