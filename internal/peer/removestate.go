@@ -15,7 +15,8 @@ import (
 
 // stateNames is an extended regular expression for the names that a peer creates in its state directory, apart
 // from the trees of an export. packaging/debian/postrm has a copy, because a purge runs without the program.
-const stateNames = `store|replica|prefetch-lists|state(-copy|-unmerged)?|catalog\.db.*|(peer|usage)\.json(\.backup)?|` +
+const stateNames = `store|replica|prefetch-lists|state(-copy|-unmerged)?|catalog\.db.*|` +
+	`(peer|usage|late-deltas)\.json(\.backup)?|` +
 	`apt-(overrides\.json|withdrawn|hold)|export-state(\.roster)?|export-spare\.replacement|scrub-(time|cursor)|` +
 	`control\.sock|\.pkgswarm-(lock|probe)-.+|\..+[0-9]{15}`
 

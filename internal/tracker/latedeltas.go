@@ -55,7 +55,8 @@ type lateDeltaTable struct {
 func newLateDeltaTable() *lateDeltaTable {
 	t := &lateDeltaTable{
 		segmentCounts: map[segmentID]int{}, emptyIDs: map[index.DeltaID]bool{},
-		waiters: map[index.DeltaID]map[*trackerwire.Stream]struct{}{}, awaitedIDs: map[*trackerwire.Stream][]index.DeltaID{},
+		waiters:    map[index.DeltaID]map[*trackerwire.Stream]struct{}{},
+		awaitedIDs: map[*trackerwire.Stream][]index.DeltaID{},
 	}
 	t.results, _ = simplelru.NewLRU(maxStoredLateDeltaCount, t.unindexResult) // The size is positive.
 	return t

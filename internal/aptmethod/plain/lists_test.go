@@ -51,8 +51,9 @@ func lookupForm(t *testing.T, sources ...listFiles) plainlist.Form {
 			testcheck.RequireNoError(t, os.WriteFile(filepath.Join(lists.listsDirectory, name), content, 0o600))
 		}
 	}
-	acquire := child.Message("600 URI Acquire\nFilename: /partial/app_1%3a2_amd64.deb\nTarget-Repo-URI: http://first/\n" +
-		"Target-Release: stable\nTarget-Component: main\nExpected-SHA256: " + publishedHash.String() + "\n")
+	acquire := child.Message("600 URI Acquire\nFilename: /partial/app_1%3a2_amd64.deb\n" +
+		"Target-Repo-URI: http://first/\nTarget-Release: stable\nTarget-Component: main\n" +
+		"Expected-SHA256: " + publishedHash.String() + "\n")
 	return lists.Lookup(acquire, "pool/app.deb")
 }
 

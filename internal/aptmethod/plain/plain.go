@@ -71,7 +71,8 @@ func (f File) Restore(expected plainlist.Form) error {
 	}
 	if actualHash := index.Hash(hasher.Sum(nil)); actualHash != expected.SHA256 {
 		f.Remove()
-		return fmt.Errorf("%s: %w: expected %s, actual %s", f.Path(), index.ErrHashMismatch, expected.SHA256, actualHash)
+		return fmt.Errorf("%s: %w: expected %s, actual %s",
+			f.Path(), index.ErrHashMismatch, expected.SHA256, actualHash)
 	}
 	return f.commit()
 }

@@ -177,8 +177,12 @@ func TestEveryBooleanOfAptEnablesByHashCopies(t *testing.T) {
 		s := newSuite(t)
 		s.writeFile("Release", bytes.Replace(s.readFile("Release"), []byte("yes"), []byte(value), 1))
 		s.writeLists()
-		if _, err := os.Stat(filepath.Join(s.SuiteDirectory, "main/binary-amd64/by-hash")); (err == nil) != expected {
-			t.Errorf("Acquire-By-Hash %q: has copies: expected %t, actual error %v", value, expected, err)
+		release, err := debian.ReadRelease(bytes.NewReader(s.readFile("Release")))
+		testcheck.RequireNoError(t, err)
+		_, err = os.Stat(filepath.Join(s.SuiteDirectory, "main/binary-amd64/by-hash"))
+		if (err == nil) != expected || release.HasByHashPaths != expected {
+			t.Errorf("Acquire-By-Hash %q: expected %t, actual %t, and the error %v for the copies",
+				value, expected, release.HasByHashPaths, err)
 		}
 	}
 }
@@ -189,7 +193,8 @@ func TestCacheOfRelease030IsDiscarded(t *testing.T) {
 	line := plainlist.FormatLine(sha256.Sum256(published), plainlist.Form{Size: 1})
 	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(s.CacheDirectory, "plain-hashes-1"), []byte(line), 0o600))
 	s.writeLists()
-	if actual := plainlist.Lookup(s.readFile(listPath), sha256.Sum256(published)); actual.SHA256 != sha256.Sum256(plain) {
+	actual := plainlist.Lookup(s.readFile(listPath), sha256.Sum256(published))
+	if actual.SHA256 != sha256.Sum256(plain) {
 		t.Errorf("plain form: expected the hash %x, actual %+v", sha256.Sum256(plain), actual)
 	}
 }

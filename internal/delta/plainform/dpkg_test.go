@@ -14,7 +14,8 @@ import (
 	"testing"
 )
 
-// compressors lists commands that write each format that has a plain form, also without a checksum, which would hide differences.
+// compressors lists commands that write each format that has a plain form, also without a checksum, which
+// would hide differences.
 var compressors = []struct{ extension, command string }{
 	{"", "cat"}, {".gz", "gzip"}, {".lzma", "xz --format=lzma -0"},
 	{".xz", "xz -0"}, {".xz", "xz -0 --check=none --block-size=300"},
@@ -64,9 +65,10 @@ func compareWithDpkg(t *testing.T, description string, deb []byte) (hasPlainForm
 	control, controlErr := exec.Command("dpkg-deb", "--ctrl-tarfile", path).Output()
 	data, dataErr := exec.Command("dpkg-deb", "--fsys-tarfile", path).Output()
 	beforeControl, beforeData, afterData := FormatFraming(int64(len(control)), int64(len(data)))
+	expected := slices.Concat(beforeControl, control, beforeData, data, afterData)
 	if err := errors.Join(controlErr, dataErr); err != nil {
 		t.Errorf("%s: %q has a plain form, but dpkg-deb refuses it: %v", description, deb, err)
-	} else if expected := slices.Concat(beforeControl, control, beforeData, data, afterData); actual.String() != string(expected) {
+	} else if actual.String() != string(expected) {
 		t.Errorf("%s: plain form of %q: expected %q, actual %q", description, deb, expected, &actual)
 	}
 	return true

@@ -57,7 +57,7 @@ func ReadRelease(content io.Reader) (*Release, error) {
 		if release != nil {
 			return nil // apt reads only the first paragraph.
 		}
-		release = &Release{Architectures: strings.Fields(string(values[2])), HasByHashPaths: string(values[7]) == "yes"}
+		release = &Release{Architectures: strings.Fields(string(values[2])), HasByHashPaths: IsTrue(string(values[7]))}
 		release.Date, release.DateError = parseDate(string(values[0]))
 		release.ValidUntil, err = parseDate(string(values[1]))
 		if err != nil {

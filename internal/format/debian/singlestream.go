@@ -79,7 +79,8 @@ func openLZMAStream(compressed *bufio.Reader) (io.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	if header, _ := decoder.Header(); header.Size >= 0 || header.Properties.LC+header.Properties.LP > maxLZMALiteralBits {
+	header, _ := decoder.Header()
+	if header.Size >= 0 || header.Properties.LC+header.Properties.LP > maxLZMALiteralBits {
 		return nil, fmt.Errorf("%w: lzma header %+v", ErrMalformed, header)
 	}
 	return decoder, nil

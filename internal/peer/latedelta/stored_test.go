@@ -29,7 +29,8 @@ func TestSavedResultOfStoredDeltaSurvivesRestart(t *testing.T) {
 			f.config.IsStored = func(index.Hash) bool { return isStored }
 			restarted := New(f.config)
 			actual, isKnown := restarted.Resolve(pending)
-			if isKnown != isStored || restarted.IsLive(blob.SHA256) != isStored || isKnown && actual[0].Blob != expected[0].Blob {
+			if isKnown != isStored || restarted.IsLive(blob.SHA256) != isStored ||
+				isKnown && actual[0].Blob != expected[0].Blob {
 				t.Errorf("stored %t: expected %+v, actual %+v, known %t", isStored, expected[0], actual[0], isKnown)
 			}
 		}
