@@ -31,11 +31,16 @@ const (
 type Configuration map[string]string
 
 // ParseConfiguration parses items of the form NAME=VALUE, in which VALUE is percent-encoded.
+// The items of a list, whose NAME ends with "::", become the lines of one value.
 func ParseConfiguration(items []string) Configuration {
 	configuration := Configuration{}
 	for _, item := range items {
 		name, value, _ := strings.Cut(item, "=")
-		configuration[strings.ToLower(name)] = decodePercents(value)
+		name, value = strings.ToLower(name), decodePercents(value)
+		if previous := configuration[name]; previous != "" && strings.HasSuffix(name, "::") {
+			value = previous + "\n" + value
+		}
+		configuration[name] = value
 	}
 	return configuration
 }

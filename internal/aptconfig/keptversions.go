@@ -113,7 +113,8 @@ func (p upgradePlanner) listDownloads(ctx context.Context, constraints ...string
 	lines, err := p.runQuery(ctx, "apt-get", append([]string{
 		"dist-upgrade", "--print-uris", "-qq", "--allow-downgrades", "--allow-remove-essential",
 		"--allow-unauthenticated", "--option=Acquire::ForceHash=SHA256",
-		"--option=Dir::Etc::preferencesparts=" + p.directory, "--option=Dir::Cache::archives=" + p.directory + "/archives",
+		"--option=Dir::Etc::preferencesparts=" + p.directory,
+		"--option=Dir::Cache::archives=" + p.directory + "/archives",
 	}, constraints...)...)
 	downloads := map[string]string{}
 	for _, line := range lines {

@@ -66,7 +66,11 @@ func (c Configuration) IsUpdateCommand() bool {
 // RunsInstallHook reports whether pkgswarm's hook is certain to follow a download into apt's cache.
 // A program with libapt need not install anything, and a chroot may hide the hook.
 func (c Configuration) RunsInstallHook() bool {
-	return c.isAptCommand() && !c.IsDownloadOnly() && c.Lookup("DPkg::Chroot-Directory") == ""
+	return c.hasInstallHook() && c.isAptCommand() && !c.IsDownloadOnly() && c.Lookup("DPkg::Chroot-Directory") == ""
+}
+
+func (c Configuration) hasInstallHook() bool {
+	return strings.Contains(c.Lookup("DPkg::Pre-Install-Pkgs::"), hookFirstWord)
 }
 
 // lookupInteger returns the non-negative value of the setting name, or defaultValue.

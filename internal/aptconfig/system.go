@@ -220,6 +220,8 @@ type State struct {
 	HasLegacySources bool
 	// BypassedSchemes lists the schemes for which apt does not start pkgswarm.
 	BypassedSchemes []string
+	// LacksInstallHook reports whether apt does not run pkgswarm's hook before dpkg.
+	LacksInstallHook bool
 	// SourceURIs lists the URI of every source, without credentials.
 	SourceURIs []string
 }
@@ -242,6 +244,7 @@ func (s System) ReadState(ctx context.Context) (State, error) {
 			state.ArchiveURLs = append(state.ArchiveURLs, list.originalURI)
 		}
 	}
+	state.LacksInstallHook = !configuration.hasInstallHook()
 	for _, scheme := range schemes {
 		if configuration.Lookup(formatMethodKey(scheme)) != s.resolvePath(launcherDirectory, scheme) {
 			state.BypassedSchemes = append(state.BypassedSchemes, scheme)

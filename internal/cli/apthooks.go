@@ -77,7 +77,7 @@ func checkLists(command *cobra.Command, firstMessage child.Message) error {
 	ctx, cancel := context.WithTimeout(command.Context(), configuration.PeerTimeout())
 	defer cancel()
 	answer, _ := aptprotocol.NewGateway(configuration).FetchOverrides(ctx, aptprotocol.NoConfirmation)
-	// A peer of f16bded sends neither its hold nor its signed states.
+	// A failed request has no signed state.
 	if len(answer.SignedStates) > 0 && !answer.IsOnHold {
 		return nil
 	}

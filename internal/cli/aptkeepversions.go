@@ -30,7 +30,8 @@ func newAptKeepVersionsCommand() *cobra.Command {
 				return fmt.Errorf("keep the packages whose upgrade needs a withdrawn file: %w", err)
 			}
 			for _, kept := range keptPackages {
-				fmt.Fprintf(command.ErrOrStderr(), "pkgswarm: %s stays at %s, because its upgrade needs a withdrawn file\n",
+				fmt.Fprintf(command.ErrOrStderr(),
+					"pkgswarm: %s stays at %s, because its upgrade needs a withdrawn file\n",
 					kept.Name, kept.InstalledVersion)
 			}
 			return nil

@@ -6,7 +6,7 @@
 
 is_installed() { [ -x '@PROGRAM@' ]; }
 
-is_checked_by_hook() { [ -n "$is_in_cache" ] && [ -n "$is_apt_command" ] && [ -z "$may_skip_hook" ]; }
+is_checked_by_hook() { [ -n "$is_in_cache" ] && [ -n "$is_apt_command" ] && [ -n "$has_hook" ] && [ -z "$may_skip_hook" ]; }
 
 # needs_fetch succeeds unless another script asks the servers about the request: the hook for a file that apt installs
 # from its cache, or the launcher of the mirror list that has redirected it.
@@ -78,7 +78,7 @@ find_alternates() {
 # installed. It answers one for Plain-Hashes with an empty file, as pkgswarm does after a failure: apt's own method could
 # fail the update. It gives apt the servers of the swarm as alternates for a package that the mirror may lack.
 filter_requests() {
-	settings='' has_fetched='' is_apt_command='' may_skip_hook='' redirected_hashes=''
+	settings='' has_fetched='' is_apt_command='' has_hook='' may_skip_hook='' redirected_hashes=''
 	message='' uri='' hash='' sha512_hash='' is_index='' is_in_cache='' list_path='' hashes='' source_scheme='' source_uri=''
 	while IFS= read -r line; do
 		message=$message$line$newline
@@ -87,6 +87,7 @@ filter_requests() {
 		[ "${line#Filename: }" = "$line" ] || output_path=${line#* }
 		case $line in
 		'Config-Item: APT::Get::Download-Only='[1ty]* | 'Config-Item: D'[Pp]'kg::Chroot-Directory='*) may_skip_hook=1 ;;
+		'Config-Item: D'[Pp]'kg::Pre-Install-Pkgs::='*/check-withdrawals*) has_hook=1 ;;
 		'Config-Item: Binary=apt' | 'Config-Item: Binary=apt-get') is_apt_command=1 ;;
 		'Config-Item: '*) settings=$settings${line#* }$newline ;;
 		'URI: '*) uri=${line#* } ;;

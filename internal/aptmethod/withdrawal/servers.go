@@ -83,8 +83,9 @@ func createOutputDirectory(configuration aptconfig.Configuration) (outputDirecto
 		probePath := filepath.Join(outputDirectory, "probe")
 		if err = os.WriteFile(probePath, make([]byte, index.MaxStateSize), 0o600); err == nil {
 			// apt runs the method of a private file: source as root. fakeroot needs no change of the owner.
-			defer child.GrantDirectory(outputDirectory, configuration.Lookup("APT::Sandbox::User"))
-			return outputDirectory, os.Remove(probePath)
+			err = os.Remove(probePath)
+			_ = child.GrantDirectory(outputDirectory, configuration.Lookup("APT::Sandbox::User"))
+			return outputDirectory, err
 		}
 		os.RemoveAll(outputDirectory)
 	}

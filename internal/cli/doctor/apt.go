@@ -74,6 +74,10 @@ func checkApt(ctx context.Context, system aptconfig.System, stateDirectory strin
 		return Finding{"apt", Warning, "apt does not use pkgswarm for " + schemes,
 			"remove the other Dir::Bin::Methods settings from apt's configuration"}
 	}
+	if state.LacksInstallHook {
+		return Finding{"apt", Warning, "apt checks neither cached packages for a withdrawal nor its lists for a hold",
+			`remove "#clear DPkg::Pre-Install-Pkgs" from apt's configuration`}
+	}
 	return Finding{"apt", OK, fmt.Sprintf("the gateway at %s serves %s", state.GatewayAddress, sources), ""}
 }
 
