@@ -220,7 +220,7 @@ type State struct {
 	HasLegacySources bool
 	// BypassedSchemes lists the schemes for which apt does not start pkgswarm.
 	BypassedSchemes []string
-	// LacksInstallHook reports whether apt does not run pkgswarm's hook before dpkg.
+	// LacksInstallHook reports whether the archive is enabled, but apt does not run pkgswarm's hook before dpkg.
 	LacksInstallHook bool
 	// SourceURIs lists the URI of every source, without credentials.
 	SourceURIs []string
@@ -244,7 +244,7 @@ func (s System) ReadState(ctx context.Context) (State, error) {
 			state.ArchiveURLs = append(state.ArchiveURLs, list.originalURI)
 		}
 	}
-	state.LacksInstallHook = !configuration.hasInstallHook()
+	state.LacksInstallHook = configuration.Settings().GatewayAddress != "" && !configuration.hasInstallHook()
 	for _, scheme := range schemes {
 		if configuration.Lookup(formatMethodKey(scheme)) != s.resolvePath(launcherDirectory, scheme) {
 			state.BypassedSchemes = append(state.BypassedSchemes, scheme)
