@@ -14,3 +14,5 @@ Two rules changed: `apt-get` gets plain packages only with `APT::Keep-Downloaded
 | `history/` | The recorder maps the new name to apt's, and lists `archives/partial`. The rule "a plain package is deleted after dpkg" checks both directories, and its planted violation is in the new one. | The rule would otherwise always hold. |
 | `index/latedelta_test.go` | It compares the whole result of `DecodeLateDelta` instead of the ID. | That function replaces `ReadLateDeltaID`. |
 | `retention/policy_test.go` | The fixture sets `IsLateDelta`. | The policy now calls it for all content. |
+| `plain/other-requests-get-published-file.py` | Its mock gateway reads both pipelined requests before it answers the challenge. | The method closes the connection to a gateway without the key, so the mock missed the second request now and then. |
+| Scripts of `delta/` and `plain/` | A further variant, `--late` | Late deltas are the default. The earlier cases are unchanged. |

@@ -5,6 +5,7 @@ Trigger: two packages with nearly the same content get two new versions, each of
 Expected: a machine with the first version of both downloads that 20% once, not four times. One that has only the second package
 downloads it once too. In the control there is one new version of one package.
 """
+# variants: --late
 from lib import IS_CONTROL
 
 import concurrent.futures

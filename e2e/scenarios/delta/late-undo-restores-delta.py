@@ -6,7 +6,7 @@ Expected: after the next publish no withdrawal remains. In the control the undo 
 With --lost-record, withdrawn-deltas.json is deleted before the undo. The publish then names the delta's hash, whose undo
 lets the next one add the delta.
 """
-# variants: --lost-record
+# variants: --lost-record --late
 from lib import IS_CONTROL
 import re
 import subprocess

@@ -5,6 +5,7 @@ Trigger: dpkg lists 30 packages as installed, but their files are missing. The m
 downloads deltas that it cannot apply, and then the packages. Expected: it receives at most 5% more than the
 packages' size, which on this link is the same limit. With --control the files are present.
 """
+# variants: --late
 
 from lib import IS_CONTROL
 

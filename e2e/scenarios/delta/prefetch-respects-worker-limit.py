@@ -5,6 +5,7 @@ Trigger: a peer with one core rebuilds a package for its prefetch, and a client 
 Workers are paused until they have been counted.
 Expected: one worker remains, and both packages arrive. In the control, the request follows the end of the prefetch.
 """
+# variants: --late
 
 from lib import IS_CONTROL
 

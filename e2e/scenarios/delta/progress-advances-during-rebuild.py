@@ -4,6 +4,7 @@
 Trigger: apt downloads a package with 16 MB of compressible data, whose rebuild runs `xz -6` for longer than 6 s, unless the processor is very fast.
 Expected: fewer than 12 consecutive progress updates (6 s) show the same percentage. The control has --deltas off.
 """
+# variants: --late
 # slow
 from lib import IS_CONTROL
 

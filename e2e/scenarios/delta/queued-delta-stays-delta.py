@@ -6,6 +6,7 @@ The delta that the client awaits has to wait for its turn behind the others.
 Expected: the deltas arrive in 92 s, so all packages are complete then. The script allows 125 s.
 With --control the peer has --deltas always, whose timeout is longer.
 """
+# variants: --late
 # slow
 
 from lib import IS_CONTROL

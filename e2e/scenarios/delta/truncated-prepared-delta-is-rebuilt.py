@@ -4,6 +4,7 @@
 Trigger: the prepared delta is truncated to 0 bytes in the origin's state directory before the publish.
 Expected: the publish adds the delta or reports it as pending. In the control one byte of the file remains.
 """
+# variants: --late
 from lib import IS_CONTROL
 import os
 from lib.check import run_check

@@ -6,6 +6,7 @@ Trigger: the archive lists Plain-Hashes, and the peer has not prefetched. A mach
 Each then installs version 2 from apt's cache.
 Expected: the rollback succeeds on both. In the control the archive has no Plain-Hashes.
 """
+# variants: --late
 from lib import IS_CONTROL
 
 from lib.check import run_check

@@ -5,7 +5,7 @@ Trigger: the commands of docs/guides/deltas.md publish two versions, with reprep
 Expected: the origin accepts the archive, stock apt updates from it, and pkgswarm delivers plain packages.
 The control omits the command, so dpkg gets the published files.
 """
-# variants: --aptly --apt-ftparchive
+# variants: --aptly --apt-ftparchive --late
 from lib import IS_CONTROL
 
 import json

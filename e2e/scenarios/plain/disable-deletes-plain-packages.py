@@ -5,6 +5,7 @@ Trigger: a hook disables pkgswarm between the download and dpkg, as the package'
 before dpkg, and the user disables pkgswarm. Expected: the upgrade succeeds, and the other machine's cache is empty.
 The control runs `apt-get clean` instead of the user's command.
 """
+# variants: --late
 from lib import IS_CONTROL
 
 from lib.check import run_check

@@ -4,6 +4,7 @@
 Trigger: during one update, the peer and the origin are down, and the mirror answers 503 for the list. All of them recover, and
 the archive does not change. Expected, on apt 2.6 and apt 3: after the next update, dpkg gets plain packages. The control has no failure.
 """
+# variants: --late
 from lib import IS_CONTROL
 
 from lib.check import run_check

@@ -4,6 +4,7 @@
 Trigger: the peer stores the deltas of an upgrade. apt's cache is then emptied, an installed file of each package changes,
 and every server is down. Expected: apt exits with 100 within 60 s. In the control the files are intact, and apt succeeds.
 """
+# variants: --late
 from lib import IS_CONTROL
 
 from lib.check import run_check

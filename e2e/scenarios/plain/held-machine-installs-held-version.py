@@ -4,6 +4,7 @@
 Trigger: the peer is on hold at version 2, and version 3 with its list reaches the swarm and the mirror.
 Expected: apt updates, and installs version 2 in the plain form. The control publishes no version 3.
 """
+# variants: --late
 from lib import IS_CONTROL
 
 from lib.check import run_check

@@ -6,7 +6,7 @@ Trigger: the archive signs Plain-Hashes, and the peer has the installed files. E
 plain packages, the machine equals one with stock apt, and apt's cache has no plain package afterwards. With --apt the
 program is apt instead of apt-get. The control's archive has no list, so dpkg gets the published files.
 """
-# variants: --apt
+# variants: --apt --late
 from lib import IS_CONTROL
 
 import re

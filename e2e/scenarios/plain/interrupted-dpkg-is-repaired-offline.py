@@ -8,7 +8,7 @@ Expected, on apt 2.6 and apt 3: the next upgrade installs the right plain packag
 published file in place of a corrupt one, and refuses a withdrawn one. With --apt-get, that upgrade keeps its downloads, as
 apt-get does by default. The control stops no server.
 """
-# variants: --dpkg --corrupt --withdrawn --apt-get
+# variants: --dpkg --corrupt --withdrawn --apt-get --late
 from lib import IS_CONTROL
 
 import sys

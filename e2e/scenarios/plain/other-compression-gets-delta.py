@@ -5,6 +5,7 @@ Trigger: version 2 of two packages has those compressions. It is published witho
 Expected: the first publish has no delta and says why. After the second, `apt-get download` tries no rebuild and an upgrade
 rebuilds both. In the control the packages have xz, and both publishes have deltas.
 """
+# variants: --late
 from lib import IS_CONTROL
 
 from lib.check import run_check

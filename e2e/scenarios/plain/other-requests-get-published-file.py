@@ -5,6 +5,7 @@ Trigger: the archive signs Plain-Hashes, and apt runs with each of the commands 
 the method accepts no plain form for them, although it does for an installation, and a stored published file is
 delivered as it is. The control runs only the installation.
 """
+# variants: --late
 from lib import IS_CONTROL
 
 from lib.check import run_check
@@ -28,11 +29,18 @@ SCRIPTS = [
 ]
 
 
+def record_requests(handler, targets):
+    """Reads the requests behind the challenge before it answers, because the method then closes the connection."""
+    while handler.path == "/-/challenge" and len(targets) < 2 and (line := handler.rfile.readline().decode()):
+        if line.startswith("GET ") and ".deb" in line:
+            targets.append(line)
+
+
 def check_promise():
     with start_plain_site() as site:
         site.publish_packages(site.new_packages)
         targets = []
-        gateway = Mirror(intercept=lambda handler: targets.append(handler.path), host="127.0.0.1")
+        gateway = Mirror(intercept=lambda handler: record_requests(handler, targets), host="127.0.0.1")
         for release in RELEASES:
             machine, peer = site.create_swarm_machine(release)
             # A peer would store the published files, and then deliver those whatever the method accepts.

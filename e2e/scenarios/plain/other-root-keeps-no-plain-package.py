@@ -8,7 +8,7 @@ With --concurrent, the machine's own upgrade has its plain packages and is about
 Expected, on apt 2.6 and apt 3: no plain package remains in /target; with --concurrent, the machine's upgrade succeeds.
 The control's archive has no Plain-Hashes.
 """
-# variants: --concurrent
+# variants: --concurrent --late
 
 from lib import IS_CONTROL
 

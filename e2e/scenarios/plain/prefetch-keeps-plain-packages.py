@@ -5,6 +5,7 @@ Trigger: a peer that may write to apt's cache starts a prefetch between the down
 Its query of apt deletes each cached file whose size is not the published one.
 Expected: the plain packages stay. The control's peer does not prefetch.
 """
+# variants: --late
 from lib import IS_CONTROL
 
 from lib.check import run_check, wait_until

@@ -5,7 +5,7 @@ Trigger: the previous release's method delivers plain packages, and apt stops be
 all servers are down. With --during, pkgswarm is upgraded between the download and dpkg instead, and apt does not stop.
 Expected: dpkg gets plain packages, and apt's cache is empty afterward. The control's first method is this release's.
 """
-# variants: --during
+# variants: --during --late
 from lib import IS_CONTROL
 
 import os

@@ -4,6 +4,7 @@
 Trigger: apt stops before dpkg. The peer is killed and restarts with its default planner, and every server is down.
 Expected: the next upgrade installs plain packages. The control neither kills the peer nor stops the servers.
 """
+# variants: --late
 from lib import IS_CONTROL
 
 from lib.check import run_check

@@ -4,6 +4,7 @@
 Trigger: the cache is a file system of 20 MB, and the plain form of a package of 0.5 MB has 30 MB.
 Expected: dpkg gets the published file. The control's cache has 200 MB, and dpkg gets the plain form.
 """
+# variants: --late
 from lib import IS_CONTROL
 
 from lib.check import run_check

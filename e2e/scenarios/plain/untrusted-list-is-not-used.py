@@ -6,7 +6,7 @@ right list. With --unsigned, the source is trusted=yes and has no signature. Wit
 release file no longer has. With --modified, the list changes after the signature, and apt must not store it.
 Expected: dpkg gets the published files. The control has the archive's right list, and dpkg gets plain ones.
 """
-# variants: --other-repository --unsigned --stale --modified
+# variants: --other-repository --unsigned --stale --modified --late
 from lib import IS_CONTROL
 
 import re

@@ -4,6 +4,7 @@
 Trigger: a hook before pkgswarm's waits while the publisher withdraws alpha, which apt has in the plain form.
 Expected: apt fails with the reason, and alpha stays at version 1. The control withdraws nothing.
 """
+# variants: --late
 from lib import IS_CONTROL
 
 from lib.check import run_check, wait_until

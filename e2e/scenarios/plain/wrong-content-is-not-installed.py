@@ -5,7 +5,7 @@ Trigger: the origin signs a delta for alpha 2 that yields a package with another
 answers with such a plain package, of the listed size. Expected: dpkg gets the published alpha, and the upgrade succeeds.
 The control has the right delta, and dpkg gets the plain form.
 """
-# variants: --peer
+# variants: --peer --late
 from lib import IS_CONTROL
 
 import shutil
