@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -126,11 +127,13 @@ func (s *serveSettings) runServers(ctx context.Context, logger *slog.Logger) err
 	if err != nil {
 		return config.ClassifyError(stateDirectoryFlag, directory, err)
 	}
-	if s.publicAddress != "" && swarm.Roster.Trackers[0].Address != s.publicAddress ||
-		s.originURL != "" && swarm.Roster.OriginURL != s.originURL {
+	roster := origin.ReadStoredRoster(directory, swarm)
+	isPublic := func(tracker index.Tracker) bool { return tracker.Address == s.publicAddress }
+	if s.publicAddress != "" && !slices.ContainsFunc(roster.Trackers, isPublic) ||
+		s.originURL != "" && roster.OriginURL != s.originURL {
 		logger.Warn("public-address and origin apply only to a new swarm; see 'pkgswarm roster --help'")
 	}
-	logger.Info("machines can join", "command", formatJoinCommand(swarm.Roster.OriginURL, swarm.RootKey))
+	logger.Info("machines can join", "command", formatJoinCommand(roster.OriginURL, swarm.RootKey))
 
 	group, ctx := errgroup.WithContext(ctx)
 	s.origin.Listener, s.origin.Upstream = listener, &s.upstream

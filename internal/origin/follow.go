@@ -114,9 +114,12 @@ func (o *origin) runFollower(ctx context.Context) {
 func (o *origin) handlePublish(
 	ctx context.Context, request PublishRequest, reportProgress control.ProgressFunc,
 ) (PublishResult, error) {
-	if o.follower != nil {
+	if o.follower != nil && request.DryRun && request.ArchiveDirectory == o.ArchiveDirectory {
+		request.IsPartial, request.AllowExpired = true, o.Upstream.Suites
+	} else if o.follower != nil {
 		return PublishResult{}, fmt.Errorf("serve publishes only its upstream %s, and does so by itself; "+
-			"to publish a directory, run 'pkgswarm origin' instead", o.Upstream.URL)
+			"to publish a directory, run 'pkgswarm origin' instead; --dry-run accepts %s",
+			o.Upstream.URL, o.ArchiveDirectory)
 	}
 	if _, err := os.Stat(o.joinPath(UpstreamDirectoryName)); err == nil && !request.DryRun {
 		if err := durable.WriteFile(o.joinPath(replacementMarkerPath), nil, 0o644); err != nil {
@@ -138,7 +141,10 @@ func (o followerOrigin) Synchronize(ctx context.Context) error {
 		if err := p.catchUp(ctx); err != nil {
 			return err
 		}
-		_, err := o.synchronizeCatalog(ctx)
+		recovery, err := o.synchronizeCatalog(ctx)
+		if errors.Is(err, errIndexLost) {
+			return p.acceptLostIndex(ctx, recovery.State.Head.Head)
+		}
 		return err
 	})
 }

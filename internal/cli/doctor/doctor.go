@@ -80,6 +80,7 @@ func listFindings(ctx context.Context, stateDirectory, swarmPath string, system 
 	if err != nil {
 		return append(findings, diagnoseStatusError(err, swarmPath))
 	}
+	findings = append(findings, checkSuites(ctx, system, stateDirectory, status)...)
 	findings = append(append(findings, checkReplicaRole(status)...), checkSiteCache(status)...)
 	return append(findings, checkGeneration(status), checkTrackers(status), checkReachability(status),
 		checkClock(status, time.Now()), checkDownloads(status), checkStore(status), checkDisk(stateDirectory, role))

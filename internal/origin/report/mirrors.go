@@ -55,7 +55,12 @@ func (r *Reporter) pollMirrors(ctx context.Context) {
 	defer pool.Close()
 	pool.SetServers(r.config.States.Roster().Mirrors, nil)
 	observations, generation := map[string]mirrorObservation{}, r.config.Catalog.Generation()
-	for mirrorURL, inspection := range pool.InspectMirrors(requestContext) {
+	// The upstream of serve may be the archive of another swarm.
+	isForeign := func(state []byte) bool {
+		_, err := r.config.Swarm.VerifyState(state)
+		return err != nil && len(r.config.ReadOrigin().UpstreamFindings) > 0
+	}
+	for mirrorURL, inspection := range pool.InspectMirrors(requestContext, isForeign) {
 		observations[mirrorURL] = r.evaluateInspection(inspection, generation)
 	}
 	if ctx.Err() == nil {
@@ -74,6 +79,10 @@ func (r *Reporter) evaluateInspection(inspection mirror.Inspection, currentGener
 		if urlErr, repeatsURL := errors.AsType[*url.Error](inspection.Err); repeatsURL {
 			observation.requestErr = urlErr.Err
 		}
+	case inspection.HasNewestRelease:
+		observation.generation = currentGeneration
+	case inspection.ReleaseGeneration > 0:
+		observation.generation = inspection.ReleaseGeneration
 	case inspection.State != nil:
 		state, err := r.config.Swarm.VerifyState(inspection.State)
 		if observation.generation = state.Version().Generation; err != nil {
@@ -81,10 +90,6 @@ func (r *Reporter) evaluateInspection(inspection mirror.Inspection, currentGener
 		} else if state.Head != nil {
 			observation.headTime = state.Head.Time
 		}
-	case inspection.HasNewestRelease:
-		observation.generation = currentGeneration
-	case inspection.ReleaseGeneration > 0:
-		observation.generation = inspection.ReleaseGeneration
 	case currentGeneration > 0:
 		observation.contentErr = fmt.Errorf("it has neither %s nor a known release file", index.StatePath)
 	}
@@ -116,7 +121,8 @@ func (r *Reporter) listMirrors() []Mirror {
 		}
 		// The first missing publish may have left the record. The mirror's own head precedes it.
 		if described.MissingPublishCount >= publishlog.MaxLength && !observation.headTime.IsZero() {
-			described.LagSeconds = max(int64(observation.time.Sub(observation.headTime).Seconds()), described.LagSeconds)
+			headAge := observation.time.Sub(observation.headTime)
+			described.LagSeconds = max(int64(headAge.Seconds()), described.LagSeconds)
 		}
 		mirrors = append(mirrors, described)
 	}

@@ -44,6 +44,8 @@ type releaseCopy struct {
 	failures map[string]error
 	// defects describes the entries that are unusable, whatever the source delivers.
 	defects []string
+	// unusableForms stay stored, so that a further attempt does not download them again.
+	unusableForms fileSet
 }
 
 func isOmissible(err error) bool {
@@ -66,6 +68,7 @@ func (f *Follower) downloadRelease(ctx context.Context, s *suite, release *signe
 		return nil, err
 	}
 	f.setPendingFiles(s, c.files, len(c.failures) == 0)
+	f.setPendingFiles(s, c.unusableForms, false)
 	missingFiles, missingBytes := c.listMissingFiles()
 	if len(missingFiles) > 0 {
 		defer s.remainingBytes.Store(0)
@@ -84,7 +87,7 @@ func (f *Follower) downloadRelease(ctx context.Context, s *suite, release *signe
 func (f *Follower) newReleaseCopy(s *suite, release *signedRelease, storeObject storeFunc) *releaseCopy {
 	return &releaseCopy{
 		Follower: f, suite: s, release: release, storeObject: storeObject, files: fileSet{},
-		poolFiles: map[string]debian.File{}, failures: map[string]error{},
+		poolFiles: map[string]debian.File{}, failures: map[string]error{}, unusableForms: fileSet{},
 	}
 }
 
@@ -144,6 +147,9 @@ func (c *releaseCopy) copyIndex(ctx context.Context, _ int, selected *aptIndex) 
 				if defect = fmt.Errorf("%s: %w", form.Path, err); c.objects.removeIfCorrupt(name) {
 					return defect
 				}
+				c.filesMutex.Lock()
+				c.unusableForms[form.Path] = name
+				c.filesMutex.Unlock()
 				continue
 			}
 		}

@@ -47,7 +47,7 @@ func isSignedReleasePath(filePath string) bool {
 // fetchRelease returns the upstream's release of suiteName, if it is signed and valid now.
 func (f *Follower) fetchRelease(ctx context.Context, suiteName string) (*signedRelease, error) {
 	release, message, signature, err := readSignedMessage(suiteName, func(filePath string) (io.ReadCloser, error) {
-		body, err := f.downloader.OpenFileAt(ctx, filePath, 0, true)
+		body, err := f.downloader.OpenFile(ctx, filePath, 0, true)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", filePath, err)
 		}

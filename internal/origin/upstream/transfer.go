@@ -82,7 +82,7 @@ func (r *resumingReader) sendRequest() (err error) {
 	if err := r.suite.requestSlots.Acquire(r.ctx, r.slotCount); err != nil {
 		return err
 	}
-	if r.body, err = r.downloader.OpenFileAt(r.ctx, r.path, r.offset, !debian.IsImmutablePath(r.path)); err != nil {
+	if r.body, err = r.downloader.OpenFile(r.ctx, r.path, r.offset, !debian.IsImmutablePath(r.path)); err != nil {
 		r.suite.requestSlots.Release(r.slotCount)
 	}
 	return err

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"net/http"
 	"sync"
 	"time"
 
 	"pkgswarm/internal/format/debian"
-	"pkgswarm/internal/format/index"
 )
 
 // Inspection is what one mirror has answered.
@@ -18,20 +16,22 @@ type Inspection struct {
 	Err error
 	// State is the unverified signed state, or nil.
 	State []byte
-	// ReleaseGeneration is the newest generation whose release file a mirror without a state has, or zero.
+	// ReleaseGeneration is the newest generation whose release file a mirror without a state of the swarm has,
+	// or zero.
 	// HasNewestRelease is set if no later generation has changed any release file.
 	ReleaseGeneration uint64
 	HasNewestRelease  bool
 }
 
-// InspectMirrors asks every mirror at once what it has. The result is keyed by their URLs.
-func (p *Pool) InspectMirrors(ctx context.Context) map[string]Inspection {
+// InspectMirrors asks every mirror at once what it has. The result is keyed by their URLs. A mirror whose state
+// satisfies isForeign is asked for its release file too.
+func (p *Pool) InspectMirrors(ctx context.Context, isForeign func(state []byte) bool) map[string]Inspection {
 	inspections := map[string]Inspection{}
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
 	for _, target := range p.listServers(Mirrors) {
 		requests.Go(func() {
-			inspection := p.inspectMirror(ctx, target)
+			inspection := p.inspectMirror(ctx, target, isForeign)
 			mutex.Lock()
 			defer mutex.Unlock()
 			inspections[target.configuredURL] = inspection
@@ -41,15 +41,18 @@ func (p *Pool) InspectMirrors(ctx context.Context) map[string]Inspection {
 	return inspections
 }
 
-func (p *Pool) inspectMirror(ctx context.Context, target *server) Inspection {
-	state, err := p.client.fetchContent(ctx, httpRequest{
-		method: http.MethodGet, url: target.formatURL(index.StatePath), header: http.Header{},
-		stallTimeout: p.options.StallTimeout,
-	}, index.MaxStateSize)
+func (p *Pool) inspectMirror(ctx context.Context, target *server, isForeign func(state []byte) bool) Inspection {
+	state, err := p.fetchState(ctx, target)
 	// A web server may forbid every path with a leading dot.
-	if !errors.Is(err, ErrNotFound) && !errors.Is(err, errForbidden) {
+	if !errors.Is(err, ErrNotFound) && (err != nil || !isForeign(state)) {
 		return Inspection{State: state, Err: err}
 	}
+	inspection := p.inspectRelease(ctx, target)
+	inspection.State = state
+	return inspection
+}
+
+func (p *Pool) inspectRelease(ctx context.Context, target *server) Inspection {
 	var suites []Suite
 	if p.options.ListSuites != nil {
 		suites = p.options.ListSuites()
@@ -59,6 +62,7 @@ func (p *Pool) inspectMirror(ctx context.Context, target *server) Inspection {
 	}
 	releaseURL := formatDistinctURL(target.formatURL(suites[0].ReleasePath), uint64(time.Now().Unix()/60))
 	request := newPrefixRequest(releaseURL, debian.ReleaseHeaderSize, p.options.StallTimeout)
+	request.requiresTLS = target.baseURL.Scheme == "https"
 	content, err := p.client.fetchBody(ctx, request, debian.ReleaseHeaderSize)
 	if errors.Is(err, ErrNotFound) && !errors.Is(err, errForbidden) {
 		return Inspection{}

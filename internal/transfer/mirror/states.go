@@ -17,10 +17,7 @@ func (p *Pool) FetchStates(ctx context.Context, onState func(encoded []byte)) (a
 	var answerMutex sync.Mutex
 	servers := append(p.listServers(Mirrors), p.listServers(ContentServers)...)
 	p.fetchFromEach(servers, onState, func(target *server) ([]byte, error) {
-		content, err := p.client.fetchContent(ctx, httpRequest{
-			method: http.MethodGet, url: target.formatURL(index.StatePath), header: http.Header{},
-			stallTimeout: p.options.StallTimeout,
-		}, index.MaxStateSize)
+		content, err := p.fetchState(ctx, target)
 		status, hasStatus := errors.AsType[*statusError](err)
 		if err == nil || hasStatus && status.statusCode == http.StatusServiceUnavailable && status.retryAfter == 0 {
 			answerMutex.Lock()
@@ -30,4 +27,12 @@ func (p *Pool) FetchStates(ctx context.Context, onState func(encoded []byte)) (a
 		return content, err
 	})
 	return answeredURLs
+}
+
+// fetchState follows no redirect from https to http, as apt does not.
+func (p *Pool) fetchState(ctx context.Context, target *server) ([]byte, error) {
+	return p.client.fetchContent(ctx, httpRequest{
+		method: http.MethodGet, url: target.formatURL(index.StatePath), header: http.Header{},
+		stallTimeout: p.options.StallTimeout, requiresTLS: target.baseURL.Scheme == "https",
+	}, index.MaxStateSize)
 }
