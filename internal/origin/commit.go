@@ -42,7 +42,7 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 		!p.mayBeRestored && !p.hasMovedArchive()
 	if p.request.DryRun {
 		p.explainDeltas(changes)
-		return nil
+		return p.rehearseGeneration(ctx, changes)
 	}
 	p.deltas.AllowRetries()
 	p.needsDeltaPlan.Store(true)
@@ -53,6 +53,25 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 		return err
 	}
 	return p.commitGeneration(ctx, changes)
+}
+
+// rehearseGeneration builds the index of a dry run, which checks its limits, and discards it.
+func (p *publication) rehearseGeneration(ctx context.Context, changes *changeset.Set) error {
+	if changes.IsEmpty() {
+		return nil
+	}
+	head, _ := p.catalog.Head()
+	generation, firstPieceNumber := head.Generation+1, max(head.NextPieceNumber, 1)
+	changes.AssignNumbers(generation, firstPieceNumber)
+	incoming, err := p.catalog.Build(ctx, catalog.BuildRequest{
+		Generation: generation, NextPieceNumber: firstPieceNumber + changes.Summary.AddedPieceCount, Time: time.Now(),
+		Entries: changes.Entries, RemovedPaths: changes.RemovedPaths, Fetch: p.openObject,
+		Put: func(index.Blob, []byte, *io.SectionReader) error { return nil },
+	})
+	if err == nil {
+		incoming.Abort()
+	}
+	return err
 }
 
 // hasLostIndexObject reports whether the store lacks an object of the catalog's head. After a synchronization, no

@@ -52,7 +52,7 @@ func selectUnitName(stateDirectory, role string) string {
 func checkOrigin(ctx context.Context, stateDirectory string) (findings []Finding) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	request := report.Request{RefreshesTrackers: true, RefreshesMirrors: true}
+	request := report.Request{RefreshesTrackers: true, RefreshesMirrors: true, ChecksMajority: true}
 	result, err := control.Call[report.Report](ctx, stateDirectory, monitoring.ReportMethod, request, nil)
 	if err != nil {
 		return []Finding{{"daemon", Failure, err.Error(), formatRestartFix(selectUnitName(stateDirectory, originRole))}}

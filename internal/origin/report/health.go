@@ -40,7 +40,12 @@ func (r *Reporter) checkHealth(origin Origin, report Report) []monitoring.Findin
 			fmt.Sprintf("two heads have generation %d", origin.ConflictingGeneration),
 			`run "pkgswarm rotate-key --stolen", and publish`)
 	}
-	findings.checkTrackers(origin.IsSynchronized, r.config.Catalog.Generation(), report.Trackers)
+	if origin.SigningKeyErr != nil { // The trackers refuse such an origin, so nothing is known about them.
+		findings.addProblem("key", monitoring.Failure, origin.SigningKeyErr.Error(),
+			`restore the current signing key, or run "pkgswarm rotate-key"`)
+	} else {
+		findings.checkTrackers(origin.IsSynchronized, r.config.Catalog.Generation(), report.Trackers)
+	}
 	if origin.LostFileCount > 0 {
 		findings.addProblem("files", monitoring.Warning, fmt.Sprintf("the origin lacks %d files", origin.LostFileCount),
 			`start every replica, and see the paths in "pkgswarm status"`)

@@ -39,7 +39,7 @@ type Metrics struct {
 
 // ReadMetrics uses the servers' last answers.
 func (r *Reporter) ReadMetrics() Metrics {
-	report, total := r.buildReport(recentPeriod), r.config.Account.Total()
+	report, total := r.buildReport(recentPeriod, r.config.ReadOrigin()), r.config.Account.Total()
 	metrics := Metrics{
 		OnlinePeerCount: report.OnlinePeerCount, OffloadRatio: report.Offload,
 		PackageBytesTotal: total.PackageBytes, PeerBytesTotal: total.BytesFromPeers,

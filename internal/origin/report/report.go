@@ -22,6 +22,8 @@ type Request struct {
 	// RefreshesTrackers and RefreshesMirrors ask those servers now, instead of using their last answers.
 	RefreshesTrackers bool `json:"refreshes_trackers,omitempty"`
 	RefreshesMirrors  bool `json:"refreshes_mirrors,omitempty"`
+	// ChecksMajority asks the voters for a vote, instead of using the result of the last one.
+	ChecksMajority bool `json:"checks_majority,omitempty"`
 	// Package selects the package of [Report.Versions].
 	Package string `json:"package,omitempty"`
 }
@@ -107,6 +109,14 @@ func (r *Reporter) HandleReport(ctx context.Context, request Request, _ control.
 	if request.RefreshesMirrors {
 		queries.Go(func() { r.pollMirrors(ctx) })
 	}
+	var majorityErr error
+	if request.ChecksMajority {
+		queries.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+			defer cancel()
+			majorityErr = r.config.CheckMajority(ctx)
+		})
+	}
 	if request.RefreshesTrackers {
 		r.refreshTrackers(ctx)
 	}
@@ -116,13 +126,15 @@ func (r *Reporter) HandleReport(ctx context.Context, request Request, _ control.
 	if period <= 0 {
 		period = DefaultPeriod
 	}
-	report := r.buildReport(period)
+	origin := r.config.ReadOrigin()
+	origin.IsSynchronized = origin.IsSynchronized && majorityErr == nil
+	report := r.buildReport(period, origin)
 	report.Versions, report.Warnings = versions, append(report.Warnings, warnings...)
 	return report, ctx.Err()
 }
 
-func (r *Reporter) buildReport(period time.Duration) Report {
-	peers, origin, roster := r.sumPeers(), r.config.ReadOrigin(), r.config.States.Roster()
+func (r *Reporter) buildReport(period time.Duration, origin Origin) Report {
+	peers, roster := r.sumPeers(), r.config.States.Roster()
 	report := Report{
 		Swarm: r.config.Swarm.Name, Since: time.Now().Add(-period).UTC().Truncate(time.Hour),
 		OnlinePeerCount: peers.onlineCount, ReportingPeerCount: int(peers.uploads.CountSamples()),

@@ -34,7 +34,9 @@ const (
 
 // Origin is the part of the origin's status that a report judges.
 type Origin struct {
-	IsSynchronized        bool
+	IsSynchronized bool
+	// SigningKeyErr is set if the origin's key is revoked.
+	SigningKeyErr         error
 	ConflictingGeneration uint64
 	LostFileCount         int
 	StoreBytes            int64
@@ -54,6 +56,8 @@ type Config struct {
 	// ListPublishes returns the recent publishes, newest first.
 	ListPublishes func() []publishlog.Generation
 	ReadOrigin    func() Origin
+	// CheckMajority returns nil if a majority of the voters votes.
+	CheckMajority func(context.Context) error
 	Logger        *slog.Logger
 }
 
