@@ -37,3 +37,11 @@ Exact ancestry needs unbounded space. The limit that remains needs 512 later cha
 ## A thief's roster
 
 `--stolen` certified the swarm's newest roster. Making it always start from the state directory does not help, because a running origin follows the thief's roster. The origin now keeps `own-state`, which advances only with the operator's commands on a roster that has no foreign change, and the rotation refuses any other difference than added withdrawals. Its retired paths stay trusted: distrusting them by default would lose genuine files after a restore, for which the manual recommends that command.
+
+## The two losses that remain
+
+**A withdrawal without countersignatures, after a rotation.** A stopped peer returns with a roster that only the revoked key has signed. A thief can produce the same bytes after the revocation. A node that accepts them lets a stolen key withdraw any package for ever, and a node that refuses them loses the genuine withdrawal. Countersigning cannot be required, because a withdrawal must work without a majority. Signing with a second key at the origin changes nothing: the thief gets it too. `rotation-keeps-withdrawal-of-an-outage.py` is the expected failure.
+
+**A merge after 512 changes and 32 processes.** A returning roster has a withdrawal that the current one lacks. Only the current roster can say whether it was undone or missed. Each of n earlier withdrawals can be either, independently, so an exact answer needs n bits, and nodes of 0.3.0 refuse an extension above 128 KiB, 512 change times or 32 ranges.
+
+Keeping each removal's time until its expiry does not bound n. An undone withdrawal has no expiry, and an expiry is itself a removal, after which a stale roster must not bring the hash back. Dropping the times of removals last, as tried above, moves the limit to 512 removals, which one `withdraw --expire` can reach. The origin could decide an old hash from its catalog, but peers and trackers of 0.3.0 do not forward a roster in which they see no missed change. `TestMergeKeepsAMissedWithdrawalAfterManyProcessesOfTheOrigin` is the expected failure.

@@ -54,3 +54,15 @@ A plain `--stolen` leaves the day's epoch only if the record has that epoch and 
 ## What remains
 
 A joint restore loses two rotations of one day, no reachable node has them, **and** the root key in use lacks their record. The proof then applies: the next acknowledged generation is lower. A peer of the lost epoch keeps its generation, refuses release files and raises the alert until the recovery is repeated. `--lost-record` asserts that.
+
+## Finer epochs, examined again for the release after 0.3.0
+
+The proof needs only that the root key's record is lost, so no choice of epochs closes this case. Each option below was rejected by calculation; none was built.
+
+| Option | Why it fails |
+|---|---|
+| An epoch each hour from now on | The 7,626 that remain of 8,000 last 318 days, and two recoveries within one hour still fail. |
+| A second recovery takes a part of the day's epoch | Nodes of 0.3.0 enforce only whole epochs (`Epoch.checkHead`), so the thief outranks it on each of them. A 24th of an epoch also makes the number clock, and each wait for it, 24 times as slow. |
+| A rotation without a record skips 8 epochs | The first rotation has no record either. It gets D + 8, the second D + 9, and the restored one D + 8 again. |
+
+`--lost-record-order` is the expected failure.

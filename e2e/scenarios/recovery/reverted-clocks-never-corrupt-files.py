@@ -5,9 +5,13 @@ Trigger: the swarm is 3 years old, so its number clock is slow. The origin and t
 peer with the newest head is stopped, and their clocks are set back to the time of that head's publish.
 Expected: the returning peer serves each package's own bytes or refuses it, and the alert is raised. After
 "rotate-key --stolen" and a publish, it serves the new package. The control's clocks stay right, and no number repeats.
+With --unique-numbers, no number may repeat with reverted clocks either.
 """
+# variants: --unique-numbers
+# intermittent-failure --unique-numbers: the new package starts \d+ piece numbers after the lost ones
 from lib import IS_CONTROL
 import re
+import sys
 import time
 from lib.archive import generate_content
 from lib.check import run_check, try_wait_until
@@ -58,7 +62,10 @@ def check_promise():
         new_peer.wait_for_status("generation", generation)
         offset = new_peer.list_files()["pool/second_1_all.deb"]["first_piece_number"] - first_number
         is_repeated = 0 <= offset < sum(entry["piece_count"] for entry in lost_files)
-        assert is_repeated != IS_CONTROL, f"the new package starts {offset} piece numbers after the lost ones"
+        description = f"the new package starts {offset} piece numbers after the lost ones"
+        if "--unique-numbers" in sys.argv:
+            return not is_repeated, description
+        assert is_repeated != IS_CONTROL, description
         peer.start_process()
         has_alert = try_wait_until(cluster.list_alerts, 15 if is_repeated else 1)
         results = [fetch_package(name) for name in SIZES]

@@ -7,9 +7,11 @@ Expected: the peer advances to the recovery's generation and refuses the forged 
 With --online, the second rotation omits --offline.
 With --lost-recoveries, a joint restore then loses both recoveries, and the peer advances to the next one too.
 With --lost-record, the root key's record is lost as well, so that one has a lower epoch. The peer keeps its generation,
-refuses release files and raises the alert, until the recovery is repeated. The control has no thief.
+refuses release files and raises the alert, until the recovery is repeated. With --lost-record-order, that generation must
+be higher nevertheless. The control has no thief.
 """
-# variants: --released --online --lost-recoveries --lost-record
+# variants: --released --online --lost-recoveries --lost-record --lost-record-order
+# expected-failure --lost-record-order: after the restore, generation \d+ was acknowledged after \d+
 from lib import IS_CONTROL
 import os
 import sys
@@ -52,14 +54,16 @@ def check_promise():
         forged_status = peer.fetch_response("pool/forged_1_all.deb")[0]
         holds = forged_status == 404
         description = f"generation {generation} follows {shown_generation}; the forged package gets {forged_status}"
-        if "--lost-recoveries" not in sys.argv and "--lost-record" not in sys.argv:
+        if not any(argument.startswith("--lost-") for argument in sys.argv):
             return holds, description
 
         peer.stop_process()
         cluster.restore_servers(first_backups)
-        if "--lost-record" in sys.argv:
+        if "--lost-recoveries" not in sys.argv:
             os.remove(f"{cluster.root_key_path}.last-rotation")
         restored_generation = recover_from_theft("third")
+        if "--lost-record-order" in sys.argv:
+            return restored_generation > generation, f"after the restore, generation {restored_generation} was acknowledged after {generation}"
         peer.start_process()
         if "--lost-recoveries" in sys.argv:
             release = (cluster.archive_directory / "dists/stable/Release").read_bytes()

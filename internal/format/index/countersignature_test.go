@@ -163,6 +163,26 @@ func TestMergeKeepsAMissedWithdrawalAndAnUndoAfterAnyNumberOfChanges(t *testing.
 	e.requireMerge(lost, hashes[1:])
 }
 
+func TestMergeKeepsAMissedWithdrawalAfterManyProcessesOfTheOrigin(t *testing.T) {
+	e, hashes := newRosterEditor(t), listNumberedHashes(0, 2)
+	e.editWithdrawals(hashes[:1], nil)
+	backup := e.Roster
+	e.editWithdrawals(hashes[1:], nil)
+	lost := e.NewState(nil)
+
+	// Without JoinAncestrySince, each change has the range of another process.
+	e.Roster = backup
+	for number := range 16 {
+		e.editWithdrawals(listNumberedHashes(100+number, 1), nil)
+		e.editWithdrawals(nil, listNumberedHashes(100+number, 1))
+	}
+	e.editWithdrawals(listNumberedHashes(1000, 512), nil)
+	holder := index.NewStateHolder(e.Swarm.Swarm)
+	testcheck.RequireNoError(t, holder.Merge(e.NewState(nil)))
+	testcheck.RequireNoError(t, holder.Merge(lost))
+	testcheck.ExpectKnownIssue(t, holder.Roster().IsWithdrawn(hashes[1]), "the merge lacks the missed withdrawal")
+}
+
 func TestFullRosterIsValidWithoutCountersignatures(t *testing.T) {
 	e := newRosterEditor(t)
 	e.editWithdrawals(listNumberedHashes(0, index.MaxWithdrawnCount), nil)
