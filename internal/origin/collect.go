@@ -83,10 +83,20 @@ func (o *origin) collectGarbage(ctx context.Context) (hasGarbage bool, _ error) 
 // generations that it has skipped. The caller holds generationLock.
 func (o *origin) countPublishedGenerations(ctx context.Context) error {
 	var generations []uint64
-	for _, published := range o.records.listPublishes() {
+	for _, published := range o.log.Content().Generations {
 		generations = append(generations, published.Generation)
 	}
 	return o.catalog.AddReleasedGenerations(ctx, generations)
+}
+
+// findLastExpiredGeneration also counts the publishes that the replicas have told of. A replica can invent those, so
+// the result must not cause a deletion.
+func (o *origin) findLastExpiredGeneration() uint64 {
+	lastExpired := o.catalog.FindLastExpiredGeneration(o.RetainedGenerations)
+	if publishes := o.records.listPublishes(); uint64(len(publishes)) > o.RetainedGenerations {
+		return max(lastExpired, publishes[o.RetainedGenerations].Generation)
+	}
+	return lastExpired
 }
 
 // openCatalog replaces a catalog that lacks more of this origin's own publishes than the retention. Catching up would

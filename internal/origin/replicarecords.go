@@ -69,7 +69,11 @@ func (r *replicaRecords) MergeRecord(name replication.RecordName, content []byte
 		return r.mergePublishedEntries(content)
 	}
 	known := r.listPublishes()
-	merged := mergePublishes(known, decodePublishes(content))
+	// A replica can tell only of what another origin has published since this one did.
+	lastOwn, newest := r.log.Content().LastGeneration(), r.directory.states.StateVersion().Generation
+	merged := mergePublishes(known, slices.DeleteFunc(decodePublishes(content), func(copied Generation) bool {
+		return copied.Generation <= lastOwn || copied.Generation > newest
+	}))
 	if slices.EqualFunc(known, merged, isSameGeneration) {
 		return nil
 	}

@@ -15,14 +15,16 @@ import (
 
 func newTestRecords(t *testing.T) *replicaRecords {
 	t.Helper()
-	directory := &stateDirectory{path: t.TempDir(), states: index.NewStateHolder(indextest.NewSwarm(t).Swarm)}
+	swarm := indextest.NewSwarm(t)
+	directory := &stateDirectory{path: t.TempDir(), states: index.NewStateHolder(swarm.Swarm)}
+	testcheck.RequireNoError(t, directory.states.Merge(swarm.NewState(&index.Head{Generation: 6})))
 	return &replicaRecords{directory: directory, log: publishlog.Load(directory.joinPath(publishLogFileName))}
 }
 
 func TestCopiedPublishesAreListedButAreNotTheOriginsOwn(t *testing.T) {
 	records := newTestRecords(t)
 	testcheck.RequireNoError(t, records.log.RecordPublish("/archive", publishlog.Generation{Generation: 5}, nil))
-	copied, err := json.Marshal([]publishlog.Generation{{Generation: 6}, {Generation: 5}, {Generation: 3}})
+	copied, err := json.Marshal([]publishlog.Generation{{Generation: 7}, {Generation: 6}, {Generation: 5}, {Generation: 3}})
 	testcheck.RequireNoError(t, err)
 	for _, content := range [][]byte{copied, []byte("damaged")} {
 		testcheck.RequireNoError(t, records.MergeRecord(replication.PublishLog, content))
@@ -31,7 +33,7 @@ func TestCopiedPublishesAreListedButAreNotTheOriginsOwn(t *testing.T) {
 	for _, generation := range records.listPublishes() {
 		actual = append(actual, generation.Generation)
 	}
-	expected, own := []uint64{6, 5, 3}, records.log.Content().Generations
+	expected, own := []uint64{6, 5}, records.log.Content().Generations
 	if !slices.Equal(actual, expected) || len(own) != 1 {
 		t.Errorf("expected the publishes %v and 1 own, actual %v and %+v", expected, actual, own)
 	}
@@ -50,16 +52,14 @@ func TestOnlyAnOriginThatNeverPublishedTakesPublishedEntriesFromAReplica(t *test
 
 func TestRecoveryFromATheftTrustsCopiedEntriesOnlyIfTheyPrecedeTheBackup(t *testing.T) {
 	swarm := indextest.NewSwarm(t)
-	for backupGeneration, isTrusted := range map[uint64]bool{4: false, 5: false, 6: true} {
+	for backupGeneration, isTrusted := range map[uint64]bool{5: false, 6: false, 7: true} {
 		records, copied := newTestRecords(t), index.Hash{1}
-		records.directory.states = index.NewStateHolder(swarm.Swarm)
-		testcheck.RequireNoError(t, records.directory.states.Merge(swarm.NewState(&index.Head{Generation: 5})))
 		testcheck.RequireNoError(t, records.MergeRecord(replication.PublishedEntries, copied[:]))
 		backup := swarm.NewState(&index.Head{Generation: backupGeneration})
 		testcheck.RequireNoError(t, records.directory.confirmCopiedEntries(backup))
 		testcheck.RequireNoError(t, records.directory.discardCopiedEntries())
 		if published, err := records.readPublishedEntries(); err != nil || published[copied] != isTrusted {
-			t.Errorf("copy at generation 5, backup at %d: expected trust %v, actual %v, error %v",
+			t.Errorf("copy at generation 6, backup at %d: expected trust %v, actual %v, error %v",
 				backupGeneration, isTrusted, published[copied], err)
 		}
 	}

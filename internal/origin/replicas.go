@@ -52,6 +52,8 @@ func (s replicationSource) ReadCatalogVersion() replication.CatalogVersion {
 	return readCatalogVersion(s.origin.catalog.Reader)
 }
 
+func (s replicationSource) ReadLastDecided() uint64 { return s.origin.statistics.lastDecided.Load() }
+
 func (s replicationSource) ReceiveState(encodedState []byte) error {
 	return s.origin.receiveState(encodedState)
 }
@@ -71,7 +73,7 @@ func (s replicationSource) RestoreMissing(ctx context.Context, missing []index.L
 	return s.origin.restorer.RestoreFromReplicas(ctx, missing)
 }
 
-// MergeRecord starts a collection after a log, whose generations may end the retention of files.
+// MergeRecord starts a collection after a log, which updates the list of lost files.
 func (s replicationSource) MergeRecord(name replication.RecordName, content []byte) error {
 	if name == replication.PublishLog {
 		defer notify.SendSignal(s.origin.collectionRequests)
@@ -161,6 +163,11 @@ func (p *publication) waitForReplicas(ctx context.Context, view catalog.Reader, 
 		change.Blobs = append(change.Blobs, entry.Blob)
 	}
 	if err := p.replicaCopy.WaitForMajority(ctx, change, newCopyProgress(p.reportProgress)); err != nil {
+		if change.Generation != change.Parent && len(p.states.Roster().Replicas) > 0 {
+			// A replica may have pinned the change. Only a fence lets the origin end those pins.
+			p.statistics.isSynchronized.Store(false)
+			notify.SendSignal(p.synchronizationRequests)
+		}
 		return err
 	}
 	return p.checkUnavailable(view)
@@ -169,7 +176,7 @@ func (p *publication) waitForReplicas(ctx context.Context, view catalog.Reader, 
 // checkUnavailable fails if no reachable server has a live file of view, and sets p.lostPaths to the retained ones.
 func (p *publication) checkUnavailable(view catalog.Reader) error {
 	p.lostPaths = nil
-	lastExpired := view.FindLastExpiredGeneration(p.RetainedGenerations)
+	lastExpired := max(view.FindLastExpiredGeneration(p.RetainedGenerations), p.findLastExpiredGeneration())
 	for _, location := range p.replicaCopy.Unavailable {
 		record, isFile, err := view.LookupHash(location.SHA256)
 		switch {

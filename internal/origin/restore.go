@@ -28,6 +28,7 @@ func (o *origin) createRestorer(listener net.Listener) {
 			defer notify.SendSignal(o.collectionRequests)
 			return o.withGenerationLock(ctx, func() error { return o.catalog.LoadRetired(ctx, o.openObject) })
 		},
+		FindLastExpired: o.findLastExpiredGeneration,
 		OnPass: func(ctx context.Context) {
 			if o.statistics.isSynchronized.Load() {
 				_ = o.archive.Refresh(ctx) // The refresh loop reports and repeats a failure.

@@ -49,10 +49,12 @@ type Status struct {
 type statistics struct {
 	isSynchronized      atomic.Bool
 	synchronizationTime atomic.Pointer[time.Time]
-	publishCount        atomic.Int64
-	failedPublishCount  atomic.Int64
-	deltaCount          atomic.Int64
-	deltaSavedBytes     atomic.Int64
+	// lastDecided is the result of [replication.Source.ReadLastDecided].
+	lastDecided        atomic.Uint64
+	publishCount       atomic.Int64
+	failedPublishCount atomic.Int64
+	deltaCount         atomic.Int64
+	deltaSavedBytes    atomic.Int64
 }
 
 func (o *origin) buildStatus(ctx context.Context, _ control.Empty, _ control.ProgressFunc) (Status, error) {

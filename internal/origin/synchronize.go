@@ -180,7 +180,8 @@ func (o *origin) runSynchronization(ctx, recoveryContext context.Context) (recov
 		return recovery, err
 	}
 	o.proposer.MergeState(o.states.State())
-	if o.statistics.isSynchronized.Load() {
+	needsFence := !o.statistics.isSynchronized.Load()
+	if !needsFence {
 		recovery, err = o.proposer.Recover(recoveryContext)
 	} else {
 		// The files of a failed commit become garbage only once its head can no longer be released.
@@ -198,6 +199,11 @@ func (o *origin) runSynchronization(ctx, recoveryContext context.Context) (recov
 	if err == nil && head != nil {
 		// Catching up by a delta does not fetch the snapshot, which new peers and mirrors need.
 		err = o.restorer.RestoreHeadObjects(ctx, recovery)
+	}
+	if err == nil && needsFence {
+		// The revoked key of an earlier epoch commits no generation.
+		lastRevoked := recovery.State.Certificate.Epoch.FirstGeneration() - 1
+		o.statistics.lastDecided.Store(max(recovery.LastDecidedGeneration(), lastRevoked))
 	}
 	if err == nil {
 		// A lost retired list never blocks a publish.

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire"
 	"pkgswarm/internal/format/wire/quorumpb"
@@ -131,7 +130,7 @@ func (c *client) useStream(
 
 	active := c.takeIdleStream(pool)
 	if active == nil {
-		conn, err := c.dialTracker(ctx, tracker)
+		conn, err := c.dialAfterWait(ctx, waitContext, tracker)
 		if err != nil {
 			return err
 		}
@@ -147,6 +146,17 @@ func (c *client) useStream(
 		pool.closeIdleStreams()
 	}
 	return err
+}
+
+// dialAfterWait ends soon after the deadline of waitContext, because neither the wait for a slot nor a retry is
+// progress. A request to a tracker that never answers thus fails after stallTimeout in all.
+func (c *client) dialAfterWait(ctx, waitContext context.Context, tracker index.Tracker) (net.Conn, error) {
+	if deadline, hasDeadline := waitContext.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(stallTimeout-DefaultMajorityTimeout))
+		defer cancel()
+	}
+	return c.dialTracker(ctx, tracker)
 }
 
 func (c *client) takeIdleStream(pool *streamPool) *stream {
@@ -231,9 +241,7 @@ func (c *client) exchangeStatesWithDigest(
 	defer dialTimer.Stop()
 	err = c.useStream(ctx, ctx, tracker, func(active *stream) error {
 		dialTimer.Stop()
-		// The socket's buffer hides the progress of the request.
-		_, sentState := active.encodeState(c.states.State())
-		active.socket.readTimeout = time.Until(deadline) + time.Duration(len(sentState))*time.Second/progress.MinRate
+		active.socket.readTimeout = time.Until(deadline)
 		defer func() { active.socket.readTimeout = stallTimeout }()
 		response, err = c.exchangeMessages(active, &quorumpb.Request{WithdrawalDigest: withdrawalDigest})
 		return err

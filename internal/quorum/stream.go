@@ -10,31 +10,39 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire"
+	"pkgswarm/internal/network/transport"
 )
 
-// stallTimeout bounds each read and write, so a transfer that progresses never times out.
+// stallTimeout ends a read or write during which the connection makes no progress in either direction.
 const stallTimeout = 15 * time.Second
 
-// stallSocket renews its deadline before each read and write.
+// stallSocket fails a read or write that stalls.
 type stallSocket struct {
 	net.Conn
 	readTimeout time.Duration
 }
 
 func (s *stallSocket) Read(buffer []byte) (int, error) {
-	if err := s.SetReadDeadline(time.Now().Add(s.readTimeout)); err != nil {
-		return 0, err
-	}
+	defer s.watchProgress(s.readTimeout)()
 	return s.Conn.Read(buffer)
 }
 
 func (s *stallSocket) Write(data []byte) (int, error) {
-	if err := s.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
-		return 0, err
-	}
+	defer s.watchProgress(stallTimeout)()
 	return s.Conn.Write(data)
+}
+
+func (s *stallSocket) watchProgress(timeout time.Duration) (stop func()) {
+	readCount := func() int64 { return 0 }
+	if conn, isTCP := s.Conn.(*transport.Conn); isTCP {
+		readCount = conn.CountTransferredBytes
+	}
+	// The calls fail only on a closed connection, which the read or write reports.
+	_ = s.SetDeadline(time.Time{})
+	return progress.Watch(timeout, readCount, func() { _ = s.SetDeadline(time.Now()) })
 }
 
 // stream carries one request at a time, as messages and raw object contents.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/concurrency/progress"
 )
 
 const (
@@ -27,6 +28,8 @@ func (m *member) runAccountCopies(ctx context.Context) {
 		return m.status.Instance
 	}
 	copyAccount := func(ctx context.Context, instance string) error {
+		ctx, cancel := progress.WithStallTimeout(ctx, stallTimeout)
+		defer cancel(nil)
 		// The account of a rebuilt origin must not replace the replica's before it includes that.
 		err := exchangeRecord(ctx, client{m.client.transport, instance}, m.set.config.Source, Account,
 			instance != mergedInstance)

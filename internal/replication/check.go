@@ -13,6 +13,7 @@ import (
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/concurrency/parallel"
+	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/index"
 )
 
@@ -76,6 +77,8 @@ func (s *Set) findLosses(ctx context.Context, blobs []index.Blob) (lossesByMembe
 	losses := lossesByMember{}
 	var lossesMutex sync.Mutex
 	failures := s.visitReplicas(ctx, s.listRosterReplicas(), func(ctx context.Context, asked *member) error {
+		ctx, cancel := progress.WithStallTimeout(ctx, stallTimeout)
+		defer cancel(nil)
 		answer, err := asked.client.sendList(ctx, filterPath, nil, blobs)
 		if err == nil {
 			lossesMutex.Lock()

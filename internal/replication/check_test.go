@@ -111,3 +111,18 @@ func TestFailedPublishReleasesItsFilesBeforeTheNextOne(t *testing.T) {
 		t.Error("expected no pin of the failed publish, although the origin still stores its file")
 	}
 }
+
+func TestPinsOfAFailedGenerationEndOnceItIsDecided(t *testing.T) {
+	t.Parallel()
+	o, replicas, live := startCompleteSwarm(t, 1, 1)
+	abandoned := o.storeBlobs(10, 1)
+	replicaCopy, err := o.prepareGeneration(abandoned)
+	testcheck.RequireNoError(t, err)
+	replicaCopy.End()
+	o.update(func() { o.lastDecided = o.manifest.Generation + 1 })
+	pins := replicas[0].receiver.Load().config.Pins
+	testcheck.WaitUntil(t, "the end of the pin", func() bool { return !pins.IsPinned(abandoned[0].SHA256) })
+	if !pins.IsPinned(live[0].SHA256) {
+		t.Error("expected the pin of the live file")
+	}
+}

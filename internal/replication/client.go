@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"strings"
@@ -77,7 +78,7 @@ type sizedBody struct {
 	size int64
 }
 
-// sendRequest returns the body of a successful response.
+// sendRequest returns the body of a successful response. Its bytes count in the [progress.Meter] of ctx.
 func (c client) sendRequest(ctx context.Context, path string, query url.Values, body io.Reader) ([]byte, error) {
 	parameters := url.Values{}
 	maps.Copy(parameters, query)
@@ -85,7 +86,16 @@ func (c client) sendRequest(ctx context.Context, path string, query url.Values, 
 		parameters.Set(instanceParameter, c.instance)
 	}
 	requestURL := "http://replica" + path + "?" + parameters.Encode()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, requestURL, body)
+	stopTracking := func() {}
+	defer func() { stopTracking() }()
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		// The upgrade request of a dial has this trace too.
+		if conn, isUpgraded := info.Conn.(batchingConn); isUpgraded {
+			stopTracking()
+			stopTracking = progress.Track(ctx, conn.CountTransferredBytes)
+		}
+	}}
+	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), http.MethodPost, requestURL, body)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +110,11 @@ func (c client) sendRequest(ctx context.Context, path string, query url.Values, 
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
-		return io.ReadAll(progress.NewReader(ctx, io.LimitReader(response.Body, maxListSize)))
+		return io.ReadAll(io.LimitReader(response.Body, maxListSize))
+	}
+	// The body of this status is the connection, whose reads ctx does not end.
+	if response.StatusCode == http.StatusSwitchingProtocols {
+		return nil, fmt.Errorf("unexpected status %d", response.StatusCode)
 	}
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
 	err = errors.New(strings.Join(strings.Fields(string(message)), " "))

@@ -60,6 +60,7 @@ func (s *Set) StartCopy(ctx context.Context) (context.Context, *Copy) {
 	watchContext, cancelWatch := context.WithCancel(ctx)
 	finished := make(chan struct{})
 	c := &Copy{set: s, startTime: time.Now(), cancel: cancel, stopWatch: func() { cancelWatch(); <-finished }}
+	s.resetFailureCounts()
 	s.requestCheck()
 	go func() {
 		defer close(finished)
@@ -216,6 +217,7 @@ func (s *Set) WithMajority(
 		member.waiterCount++
 	}
 	s.mutex.Unlock()
+	s.resetFailureCounts()
 	defer func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -235,6 +237,15 @@ func (s *Set) WithMajority(
 		return err
 	}
 	return proceed(wait)
+}
+
+// resetFailureCounts lets a new operation wait for a replica that has restarted since its last failure.
+func (s *Set) resetFailureCounts() {
+	s.updateMembers(func(member *member) {
+		if member.passErr == nil {
+			member.failureCount = 0
+		}
+	})
 }
 
 // requestCheck makes every member contact its replica now, and returns the serial of that check.

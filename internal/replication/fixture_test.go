@@ -120,6 +120,7 @@ type testOrigin struct {
 	mutex         sync.Mutex
 	manifest      Manifest
 	manifestCount int
+	lastDecided   uint64
 	records       map[RecordName][]byte
 	missingHashes map[index.Hash]bool
 	// restoreBlob stands for the download from a replica.
@@ -162,6 +163,12 @@ func (o *testOrigin) ReadCatalogVersion() CatalogVersion {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	return o.manifest.CatalogVersion
+}
+
+func (o *testOrigin) ReadLastDecided() uint64 {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.lastDecided
 }
 
 func (o *testOrigin) ReadManifest(context.Context) (Manifest, error) {

@@ -32,19 +32,15 @@ func (r *Receiver) exchangeState(request request) ([]byte, error) {
 }
 
 func (r *Receiver) reportStatus(request) ([]byte, error) {
-	if blockedTime := r.config.Store.MeasureBlockedTime(); blockedTime > stallTimeout {
+	isWriting, blockedTime := r.disk.observe(r.config.Store.CountMutations() + r.config.Pins.updateCount.Load() +
+		r.initialSync.PathCount() + r.inventory.checkCount.Load())
+	if blockedTime = max(blockedTime, r.config.Store.MeasureBlockedTime()); blockedTime > stallTimeout {
 		return nil, fmt.Errorf("a disk operation has been blocked for %.0f s", blockedTime.Seconds())
 	}
 	return json.Marshal(receiverStatus{
 		Instance: r.instance, StateVersion: r.config.States.StateVersion(), LossCount: r.inventory.lossCount.Load(),
-		ReceivedBytes: r.receivedBytes.Load(), IsWriting: r.writerCount.Load() > 0,
+		ReceivedBytes: r.receivedBytes.Load(), IsWriting: isWriting,
 	})
-}
-
-// beginWrite marks the receiver as busy until the result is called.
-func (r *Receiver) beginWrite() (endWrite func()) {
-	r.writerCount.Add(1)
-	return func() { r.writerCount.Add(-1) }
 }
 
 // pinBlobs pins the request's blobs, and returns all pinned contents that the store lacks.
@@ -53,7 +49,7 @@ func (r *Receiver) pinBlobs(request request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer r.beginWrite()()
+	defer r.disk.beginWrite()()
 	if err := r.applyPins(request, generation, blobs); err != nil {
 		return nil, err
 	}
@@ -71,7 +67,7 @@ func (r *Receiver) replacePins(request request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer r.beginWrite()()
+	defer r.disk.beginWrite()()
 	if err := r.applyPins(request, generation, blobs); err != nil {
 		return nil, err
 	}
@@ -84,7 +80,7 @@ func (r *Receiver) replacePins(request request) ([]byte, error) {
 		_, isListed := slices.BinarySearchFunc(listed, contentHash, compareHashes)
 		return isListed
 	})
-	if err := r.config.Pins.unpinContents(unlisted, generation); err != nil {
+	if err := r.config.Pins.unpinContents(unlisted, generation, request.state.Certificate.Epoch); err != nil {
 		return nil, err
 	}
 	return json.Marshal(r.inventory.listMissing())
@@ -119,8 +115,8 @@ func (r *Receiver) unpinBlobs(request request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer r.beginWrite()()
-	return nil, r.config.Pins.unpinContents(listHashes(blobs), generation)
+	defer r.disk.beginWrite()()
+	return nil, r.config.Pins.unpinContents(listHashes(blobs), generation, request.state.Certificate.Epoch)
 }
 
 // filterBlobs returns those of the request's blobs that the store lacks.
@@ -148,7 +144,7 @@ func (r *Receiver) storeFiles(request request) ([]byte, error) {
 	defer batch.Release()
 	blobs, importErr := importFiles(batch, request.body)
 	r.inventory.recordCopy(listHashes(blobs)...)
-	defer r.beginWrite()()
+	defer r.disk.beginWrite()()
 	return nil, errors.Join(importErr, batch.Commit(blobs...))
 }
 
@@ -207,6 +203,6 @@ func (r *Receiver) writeRecord(request request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer r.beginWrite()()
+	defer r.disk.beginWrite()()
 	return nil, durable.WriteFile(path, append(header, content...), 0o600)
 }

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/store"
 )
@@ -24,6 +23,8 @@ type inventory struct {
 	now   func() time.Time
 	// lossCount increases after each addition to missing that no request has caused.
 	lossCount atomic.Uint64
+	// checkCount increases while requests check files.
+	checkCount atomic.Int64
 	// sweepCursor is used only by sweepPins.
 	sweepCursor index.Hash
 
@@ -81,6 +82,9 @@ func (i *inventory) recordRequest(hashes ...index.Hash) { i.addMissing(hashes, t
 func (i *inventory) addMissing(hashes []index.Hash, renewsTime bool) (hasAdded bool) {
 	now := i.now()
 	for _, contentHash := range hashes {
+		if renewsTime {
+			i.checkCount.Add(1)
+		}
 		if !i.store.IsComplete(contentHash) {
 			i.mutex.Lock()
 			_, isKnown := i.missing[contentHash]
@@ -117,11 +121,15 @@ func (i *inventory) sweepAllPins(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	batches := slices.Collect(slices.Chunk(hashes, sweepBatchSize))
-	return parallel.ForEach(ctx, batches, func(_ context.Context, batch []index.Hash) error {
-		i.sweepBatch(batch)
-		return nil
-	})
+	snapshot, err := i.store.TakeCheckedSnapshot(ctx, func() { i.checkCount.Add(1) })
+	if err != nil {
+		return err
+	}
+	i.sweepBatch(slices.DeleteFunc(hashes, func(contentHash index.Hash) bool {
+		_, isStored := snapshot.LookupHash(contentHash)
+		return isStored
+	}))
+	return nil
 }
 
 func (i *inventory) sweepBatch(hashes []index.Hash) {

@@ -19,19 +19,16 @@ import (
 const (
 	heartbeatInterval = time.Second
 	heartbeatTimeout  = 10 * time.Second
-	// stallTimeout ends a pass during which the replica neither receives nor writes.
+	// stallTimeout ends a pass or another request without progress.
 	stallTimeout = 15 * time.Second
-	// maxProgressingFailureCount is the number of consecutive failed passes after which the bytes that a replica
-	// receives no longer count as progress.
+	// maxProgressingFailureCount is the number of consecutive failed passes and restarts after which a replica's
+	// progress no longer extends a wait, because it may be repeating its work.
 	maxProgressingFailureCount = 1
 )
 
 var passRetries = backoff.Policy{Initial: 200 * time.Millisecond, Max: 4 * time.Second}
 
-var (
-	errNotContacted = errors.New("not contacted yet")
-	errStalled      = fmt.Errorf("no progress for %v", stallTimeout)
-)
+var errNotContacted = errors.New("not contacted yet")
 
 // member is the origin's state for one replica. One goroutine sends heartbeats, and another runs the passes that
 // complete the replica.
@@ -43,6 +40,8 @@ type member struct {
 	heartbeatRequests, passRequests chan struct{}
 
 	remainingBytes atomic.Int64
+	// passMeter counts the bytes of the passes' requests, and the disk operations that the replica reports for them.
+	passMeter progress.Meter
 
 	// Guarded by set.mutex.
 	stop context.CancelFunc
@@ -57,8 +56,8 @@ type member struct {
 	failureCount  int
 	// cancelPass is nil between passes.
 	cancelPass context.CancelCauseFunc
-	// activityTime is when the running pass last advanced. progressTime ignores passes that keep failing.
-	activityTime, progressTime time.Time
+	// progressTime is when a pass last advanced or succeeded, unless the passes keep failing.
+	progressTime time.Time
 	// earlyBlobs holds the contents to copy before their generation is known.
 	earlyBlobs map[index.Hash]bool
 	// releases maps each content to unpin to the generation in which it was garbage.
@@ -147,8 +146,12 @@ type stateExchange struct {
 
 // sendHeartbeat returns the replica's status, after the origin and the replica have merged each other's states.
 func (m *member) sendHeartbeat(ctx context.Context, last *stateExchange) (status receiverStatus, err error) {
-	ctx, cancel := progress.WithTimeout(ctx, heartbeatTimeout)
-	defer cancel()
+	// The answer may be queued behind the bytes of a pass.
+	var meter progress.Meter
+	ctx, cancel := progress.WithMeter(ctx, &meter, heartbeatTimeout, func() int64 {
+		return meter.Count() + m.passMeter.Count()
+	})
+	defer cancel(nil)
 	defer func() {
 		if err != nil && ctx.Err() != nil {
 			err = fmt.Errorf("no answer within %v", heartbeatTimeout)
@@ -190,21 +193,35 @@ func (m *member) recordHeartbeat(status receiverStatus, err error) {
 		return
 	case status.Instance != m.status.Instance:
 		m.abortPass(errors.New("the replica has restarted"))
-		m.verifiedState, m.passErr, m.failureCount = verifiedState{}, nil, 0
-		m.recordActivity()
-	case m.cancelPass == nil && m.passErr == nil, status.IsWriting, status.ReceivedBytes != m.status.ReceivedBytes:
-		m.recordActivity()
-	case time.Since(m.activityTime) > stallTimeout:
-		m.abortPass(errStalled)
+		if m.status.Instance != "" {
+			m.failureCount++
+		}
+		m.verifiedState, m.passErr = verifiedState{}, nil
+		m.recordProgress()
+	case status.IsWriting:
+		m.passMeter.AddStep()
 	}
 	m.status = status
 }
 
-// recordActivity notes that the replica is idle or advances. The caller holds set.mutex.
-func (m *member) recordActivity() {
-	if m.activityTime = time.Now(); m.failureCount <= maxProgressingFailureCount && !errors.Is(m.passErr, errStalled) {
-		m.progressTime = m.activityTime
+// recordProgress extends the waits for the replica. The caller holds set.mutex.
+func (m *member) recordProgress() {
+	if m.failureCount <= maxProgressingFailureCount && !errors.Is(m.passErr, progress.ErrStalled) {
+		m.progressTime = time.Now()
 	}
+}
+
+// startPass returns a context that ends when the pass stalls. Its progress extends the waits for the replica.
+func (m *member) startPass(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	lastCount := m.passMeter.Count()
+	return progress.WithMeter(ctx, &m.passMeter, stallTimeout, func() int64 {
+		count := m.passMeter.Count()
+		if count != lastCount {
+			lastCount = count
+			m.updateState(m.recordProgress)
+		}
+		return count
+	})
 }
 
 // abortPass cancels the running pass, if there is one. The caller holds set.mutex.
@@ -223,11 +240,11 @@ func (m *member) runPasses(ctx context.Context) {
 			return
 		case <-m.passRequests:
 		}
-		passContext, cancel := context.WithCancelCause(ctx)
+		passContext, cancel := m.startPass(ctx)
 		var input *passInput
 		m.updateState(func() {
 			if m.heartbeatErr == nil {
-				input, m.cancelPass, m.activityTime = m.takePassInput(), cancel, time.Now()
+				input, m.cancelPass = m.takePassInput(), cancel
 			}
 		})
 		var failureCount int
@@ -256,7 +273,7 @@ func (m *member) recordPass(input *passInput, verified verifiedState, err error)
 	case input.status.Instance != m.status.Instance, errors.Is(err, context.Canceled):
 	case err == nil:
 		m.verifiedState, m.passErr, m.failureCount = verified, nil, 0
-		m.recordActivity()
+		m.recordProgress()
 	case m.heartbeatErr == nil:
 		if m.passErr == nil {
 			m.set.config.Logger.Warn("copy to a replica failed", "replica", m.address, "error", err)

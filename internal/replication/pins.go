@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/bbolt"
 
@@ -25,6 +26,8 @@ type Pins struct {
 	database *boltfile.DB
 	// updateMutex serializes the write transactions.
 	updateMutex sync.Mutex
+	// updateCount is the number of those that have ended.
+	updateCount atomic.Int64
 }
 
 // OpenPins opens the database at path. It replaces a damaged one, which the origin then fills again.
@@ -72,39 +75,42 @@ func (p *Pins) setRetainedGenerations(count uint64) error {
 
 // pinContents raises the generation of each of hashes to at least generation.
 func (p *Pins) pinContents(hashes []index.Hash, generation uint64) error {
-	if len(hashes) == 0 {
-		return nil
-	}
-	// bbolt splits pages only at the commit, so unsorted insertions take quadratic time.
-	sorted := slices.SortedFunc(slices.Values(hashes), compareHashes)
-	return p.updateBucket(pinBucket, func(bucket *bbolt.Bucket) error {
-		for hashIndex := range sorted {
-			key := sorted[hashIndex][:]
-			if pinned, isPinned := readNumber(bucket, key); !isPinned || pinned < generation {
-				if err := writeNumber(bucket, key, generation); err != nil {
-					return err
-				}
-			}
+	return p.updatePins(hashes, func(bucket *bbolt.Bucket, key []byte) error {
+		if pinned, isPinned := readNumber(bucket, key); !isPinned || pinned < generation {
+			return writeNumber(bucket, key, generation)
 		}
 		return nil
 	})
 }
 
-// unpinContents ends the pins of hashes, except those of a later generation.
-func (p *Pins) unpinContents(hashes []index.Hash, generation uint64) error {
-	if len(hashes) == 0 {
-		return nil
-	}
-	return p.updateBucket(pinBucket, func(bucket *bbolt.Bucket) error {
-		for _, contentHash := range hashes {
-			if pinned, isPinned := readNumber(bucket, contentHash[:]); isPinned && pinned <= generation {
-				if err := bucket.Delete(contentHash[:]); err != nil {
-					return err
-				}
-			}
+// unpinContents ends the pins of hashes, except those of a later generation up to epoch. Release 0.3.0 accepted pins
+// beyond that.
+func (p *Pins) unpinContents(hashes []index.Hash, generation uint64, epoch index.Epoch) error {
+	return p.updatePins(hashes, func(bucket *bbolt.Bucket, key []byte) error {
+		pinned, isPinned := readNumber(bucket, key)
+		if isPinned && (pinned <= generation || index.ComputeEpoch(pinned) > epoch) {
+			return bucket.Delete(key)
 		}
 		return nil
 	})
+}
+
+// updatePins calls update for each of hashes, in transactions that are short enough to show a slow disk's progress.
+func (p *Pins) updatePins(hashes []index.Hash, update func(bucket *bbolt.Bucket, key []byte) error) error {
+	const maxTransactionLength = 16 << 10
+	// bbolt splits pages only at the commit, so unsorted insertions take quadratic time.
+	for chunk := range slices.Chunk(slices.SortedFunc(slices.Values(hashes), compareHashes), maxTransactionLength) {
+		err := p.updateBucket(pinBucket, func(bucket *bbolt.Bucket) (err error) {
+			for hashIndex := 0; err == nil && hashIndex < len(chunk); hashIndex++ {
+				err = update(bucket, chunk[hashIndex][:])
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // listPinned returns at most maxCount pinned hashes from first on, in order.
@@ -122,6 +128,7 @@ func (p *Pins) listPinned(first index.Hash, maxCount int) (hashes []index.Hash, 
 func (p *Pins) updateBucket(name string, update func(*bbolt.Bucket) error) error {
 	p.updateMutex.Lock()
 	defer p.updateMutex.Unlock()
+	defer p.updateCount.Add(1)
 	return p.database.Update(func(tx *bbolt.Tx) error { return update(tx.Bucket([]byte(name))) })
 }
 

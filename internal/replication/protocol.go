@@ -70,7 +70,7 @@ type receiverStatus struct {
 	// LossCount is the number of times that the instance has lost pinned content.
 	LossCount     uint64 `json:"loss_count"`
 	ReceivedBytes int64  `json:"received_bytes"`
-	// IsWriting is set while a request waits for the disk.
+	// IsWriting is set while a request waits for the disk, and that completes operations.
 	IsWriting bool `json:"writing"`
 }
 

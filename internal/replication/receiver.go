@@ -61,8 +61,7 @@ type Receiver struct {
 	initialSync *durable.InitialSync
 
 	receivedBytes atomic.Int64
-	// writerCount is the number of requests that wait for the disk.
-	writerCount atomic.Int64
+	disk          diskActivity
 }
 
 // NewReceiver returns a receiver, which answers no request until it runs.
@@ -148,6 +147,10 @@ func (r request) parseList() (uint64, []index.Blob, error) {
 	generation, err := r.parseNumber(generationParameter)
 	if err != nil {
 		return 0, nil, err
+	}
+	// A thief's pins must end with the next epoch.
+	if epoch := r.state.Certificate.Epoch; index.ComputeEpoch(generation) > epoch {
+		return 0, nil, fmt.Errorf("generation %d is beyond epoch %d of the signing key", generation, epoch)
 	}
 	blobs, err := readBlobs(io.LimitReader(r.body, maxListSize))
 	return generation, blobs, err

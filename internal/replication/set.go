@@ -36,6 +36,8 @@ type Manifest struct {
 // Source is the origin as a [Set] needs it. Its methods are called concurrently.
 type Source interface {
 	ReadCatalogVersion() CatalogVersion
+	// ReadLastDecided returns a generation up to which none but the catalog's and its ancestors will be released.
+	ReadLastDecided() uint64
 	ReadManifest(context.Context) (Manifest, error)
 	// FindMissing checks the origin's files, and returns the live and retained contents that it lacks.
 	FindMissing(context.Context) ([]index.Location, error)
@@ -169,7 +171,7 @@ func (s *Set) updateMembers(update func(*member)) {
 
 // ReleaseContent lets the replicas delete content that the origin has collected as garbage.
 func (s *Set) ReleaseContent(contentHash index.Hash) {
-	generation := s.config.Source.ReadCatalogVersion().Generation
+	generation := max(s.config.Source.ReadLastDecided(), s.config.Source.ReadCatalogVersion().Generation)
 	s.updateMembers(func(member *member) {
 		delete(member.earlyBlobs, contentHash)
 		if len(member.releases) < maxQueuedHashCount {

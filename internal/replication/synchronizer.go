@@ -55,6 +55,8 @@ type synchronizer struct {
 	// pinnedVersions holds the versions whose contents the replica has pinned.
 	pinnedVersions map[CatalogVersion]bool
 	manifestTime   time.Time
+	// lastDecided is that of the source at the last manifest.
+	lastDecided uint64
 	// missing is the replica's last answer.
 	missing missingList
 	// checkedSerial and savedRecordSerial are those of the input of the last successful pass.
@@ -76,7 +78,8 @@ func (s *synchronizer) runPass(ctx context.Context, input *passInput) (verifiedS
 	if err := s.sendReleases(ctx, input.releases); err != nil {
 		return verifiedState{}, err
 	}
-	needsManifest := !s.isDerivable(version, input.changes) || time.Since(s.manifestTime) > manifestInterval
+	needsManifest := !s.isDerivable(version, input.changes) || time.Since(s.manifestTime) > manifestInterval ||
+		s.Source.ReadLastDecided() > max(s.lastDecided, version.Generation)
 	// Another origin may have written the records together with the generation that this one has skipped.
 	s.hasMergedRecords = s.hasMergedRecords && !needsManifest
 	if err := s.exchangeRecords(ctx, input); err != nil {
@@ -152,18 +155,21 @@ func (s *synchronizer) isDerivable(version CatalogVersion, changes []*Change) bo
 }
 
 func (s *synchronizer) sendManifest(ctx context.Context) error {
+	lastDecided := s.Source.ReadLastDecided()
 	manifest, err := s.Source.ReadManifest(ctx)
 	if err != nil {
 		return fmt.Errorf("list the origin's files: %w", err)
 	}
-	s.member.updateState(s.member.recordActivity)
-	path := pinPath
+	s.member.passMeter.AddStep()
+	path, generation := pinPath, manifest.Generation
 	if manifest.IsExhaustive {
-		path = replacePinsPath
+		// This also ends the pins of the publishes that have failed since the manifest's generation.
+		path, generation = replacePinsPath, max(generation, lastDecided)
 	}
-	if err := s.pinBlobs(ctx, path, manifest.Generation, manifest.Blobs); err != nil {
+	if err := s.pinBlobs(ctx, path, generation, manifest.Blobs); err != nil {
 		return err
 	}
+	s.lastDecided = lastDecided
 	s.pinnedVersions[manifest.CatalogVersion], s.manifestTime = true, time.Now()
 	return nil
 }

@@ -76,6 +76,13 @@ func (c *Conn) MeasureSilence() time.Duration {
 	return time.Duration(readTCPInfo(c.socket).Last_data_recv) * time.Millisecond
 }
 
+// CountTransferredBytes returns the sum of the bytes that the remote end has acknowledged and of those that have
+// arrived from it, or zero for a closed connection.
+func (c *Conn) CountTransferredBytes() int64 {
+	info := readTCPInfo(c.socket)
+	return int64(info.Bytes_acked + info.Bytes_received)
+}
+
 // IsOnLAN reports whether the remote end is a member of the site, or another host on a local network.
 func (c *Conn) IsOnLAN() bool {
 	// The round trip tells a LAN from a VPN, whose hosts share a subnet too.

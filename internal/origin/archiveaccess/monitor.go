@@ -5,9 +5,12 @@
 package archiveaccess
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +22,8 @@ const (
 	pollInterval = 250 * time.Millisecond
 	// closeTimeout limits the wait of [Monitor.Close].
 	closeTimeout = time.Second
-	// Each stalled access occupies threads. No access starts while one of these limits is reached.
+	// Each stalled access occupies threads. No access starts while one of these limits is reached. The first one
+	// counts only the accesses since the last change of the mounts, which may have repaired the directory.
 	maxStalledPerDirectory = 16
 	maxStalledTotal        = 128
 )
@@ -31,6 +35,8 @@ var ErrStalled = fmt.Errorf("the archive's file system has not answered for %s",
 type Monitor struct {
 	mutex    sync.Mutex
 	accesses map[*access]bool
+	// mountTablePath, unless empty, replaces /proc/self/mountinfo.
+	mountTablePath string
 }
 
 type access struct {
@@ -41,6 +47,8 @@ type access struct {
 	// suspensionCount is the number of calls of Suspend that have not ended.
 	suspensionCount atomic.Int32
 	isStalled       atomic.Bool
+	// mountDigest identifies the mounts at the first stall. It is written before isStalled is first set.
+	mountDigest [sha256.Size]byte
 	// isReplaced is set once Run has canceled the stalled access.
 	isReplaced atomic.Bool
 	// err is set before ended is closed.
@@ -114,7 +122,7 @@ func (m *Monitor) startAccess(
 	}
 	m.accesses[started] = true
 	ctx, started.cancel = context.WithCancel(context.WithValue(ctx, accessKey{}, started))
-	go started.watchProgress()
+	go started.watchProgress(m.hashMountTable)
 	go func() {
 		defer close(started.ended)
 		defer started.cancel()
@@ -128,7 +136,7 @@ func (m *Monitor) startAccess(
 
 // admitAccess returns an error wrapping ErrStalled if no access to directory may start. The caller holds m.mutex.
 func (m *Monitor) admitAccess(directory string, replacesStalled bool) error {
-	directoryCount, totalCount := 0, 0
+	directoryCount, totalCount, hashMountTable := 0, 0, sync.OnceValue(m.hashMountTable)
 	for running := range m.accesses {
 		if !running.isReplaced.Load() && !running.isStalled.Load() {
 			continue
@@ -137,7 +145,9 @@ func (m *Monitor) admitAccess(directory string, replacesStalled bool) error {
 		if running.directory != directory {
 			continue
 		}
-		directoryCount++
+		if running.mountDigest == hashMountTable() {
+			directoryCount++
+		}
 		if !running.isReplaced.Load() && !replacesStalled {
 			return fmt.Errorf("%s: %w", directory, ErrStalled)
 		}
@@ -151,9 +161,16 @@ func (m *Monitor) admitAccess(directory string, replacesStalled bool) error {
 	return nil
 }
 
+// hashMountTable accesses none of the mounted file systems. An unreadable table counts as unchanged.
+func (m *Monitor) hashMountTable() [sha256.Size]byte {
+	table, _ := os.ReadFile(cmp.Or(m.mountTablePath, "/proc/self/mountinfo"))
+	return sha256.Sum256(table)
+}
+
 // watchProgress maintains isStalled. It counts polls instead of reading the clock, so that a pause of this process
 // is no stall.
-func (a *access) watchProgress() {
+func (a *access) watchProgress(hashMountTable func() [sha256.Size]byte) {
+	recordMounts := sync.OnceFunc(func() { a.mountDigest = hashMountTable() })
 	for stallDuration := time.Duration(0); ; {
 		previousCount := a.progressCount.Load()
 		select {
@@ -164,6 +181,9 @@ func (a *access) watchProgress() {
 		}
 		if a.suspensionCount.Load() > 0 || a.progressCount.Load() != previousCount {
 			stallDuration = 0
+		}
+		if stallDuration >= StallTimeout {
+			recordMounts()
 		}
 		a.isStalled.Store(stallDuration >= StallTimeout)
 	}

@@ -3,6 +3,8 @@ package archiveaccess
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,7 +26,8 @@ func (h *hungMount) accessFile(context.Context) error {
 
 func runWithHungMount(t *testing.T, test func(*testing.T, *Monitor, *hungMount)) {
 	testcheck.RunInBubble(t, func(t *testing.T) {
-		monitor, mount := &Monitor{}, &hungMount{answers: make(chan struct{})}
+		monitor := &Monitor{mountTablePath: filepath.Join(t.TempDir(), "mountinfo")}
+		mount := &hungMount{answers: make(chan struct{})}
 		defer monitor.Close()
 		defer close(mount.answers)
 		test(t, monitor, mount)
@@ -70,6 +73,17 @@ func TestHungAccessesAreBounded(t *testing.T) {
 		if count := mount.accessCount.Load(); count != maxStalledTotal {
 			t.Errorf("many directories: expected %d started accesses, actual %d", maxStalledTotal, count)
 		}
+	})
+}
+
+func TestDirectoryAtItsLimitIsAccessedAgainAfterTheMountsChange(t *testing.T) {
+	runWithHungMount(t, func(t *testing.T, monitor *Monitor, mount *hungMount) {
+		for range maxStalledPerDirectory {
+			requireError(t, monitor.Run(t.Context(), "hung", alwaysYield, mount.accessFile), ErrStalled)
+		}
+		requireError(t, monitor.Run(t.Context(), "hung", alwaysYield, succeed), ErrStalled)
+		requireError(t, os.WriteFile(monitor.mountTablePath, []byte("another mount"), 0o600), nil)
+		requireError(t, monitor.Run(t.Context(), "hung", alwaysYield, succeed), nil)
 	})
 }
 

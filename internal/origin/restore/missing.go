@@ -3,15 +3,12 @@ package restore
 import (
 	"cmp"
 	"context"
-	"errors"
-	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/catalog"
 )
 
 // LostFiles describes the live or retained content that the origin's store lacks.
@@ -83,7 +80,10 @@ func (r *Restorer) findMissingBlobs(ctx context.Context) ([]index.Location, erro
 	if err != nil {
 		return nil, err
 	}
-	roster := r.config.States.Roster()
+	roster, lastExpired := r.config.States.Roster(), uint64(0)
+	if len(candidates) > 0 && r.config.FindLastExpired != nil {
+		lastExpired = r.config.FindLastExpired()
+	}
 	isListed := map[index.BlobKey]bool{}
 	var missing []index.Location
 	var lost LostFiles
@@ -92,13 +92,16 @@ func (r *Restorer) findMissingBlobs(ctx context.Context) ([]index.Location, erro
 			continue
 		}
 		isListed[candidate.Key] = true
-		if candidate.filePath == "" {
+		if candidate.file == nil {
 			missing = append(missing, *cmp.Or(candidate.object, new(index.LocateObject(candidate.Blob, 0))))
 			continue
 		}
-		missing = append(missing, index.Location{Blob: candidate.Blob, Paths: []string{candidate.filePath}})
+		missing = append(missing, index.Location{Blob: candidate.Blob, Paths: []string{candidate.file.Path}})
+		if candidate.file.Retired && candidate.file.RetiredGeneration <= lastExpired {
+			continue
+		}
 		if lost.Count++; lost.Count <= maxListedLostFiles {
-			lost.Paths = append(lost.Paths, candidate.filePath)
+			lost.Paths = append(lost.Paths, candidate.file.Path)
 		}
 	}
 	r.lostFiles.Store(&lost)
@@ -118,64 +121,42 @@ func (r *Restorer) findMissingBlobs(ctx context.Context) ([]index.Location, erro
 // referencedBlob is a file, a patch or an index object.
 type referencedBlob struct {
 	index.Blob
-	// filePath is set for a file, and object for an index object.
-	filePath string
-	object   *index.Location
+	// file is set for a file, and object for an index object.
+	file   *catalog.Record
+	object *index.Location
 }
-
-// checkBatchSize is the number of blobs that one goroutine checks while the catalog is read.
-const checkBatchSize = 512
 
 // selectUnstored returns the referenced blobs that the store lacks under their key, in the catalog's order.
 func (r *Restorer) selectUnstored(ctx context.Context) (unstored []referencedBlob, _ error) {
-	var checks errgroup.Group
-	checks.SetLimit(runtime.GOMAXPROCS(0))
-	var results []*[]referencedBlob
-	var batch []referencedBlob
-	startCheck := func() {
-		checked, result := batch, new([]referencedBlob)
-		batch, results = make([]referencedBlob, 0, checkBatchSize), append(results, result)
-		checks.Go(func() error {
-			for _, blob := range checked {
-				if !r.isStored(blob.Blob) {
-					*result = append(*result, blob)
-				}
-			}
-			return nil
-		})
+	snapshot, err := r.config.Store.TakeCheckedSnapshot(ctx, func() {})
+	if err != nil {
+		return nil, err
+	}
+	isStored := func(blob index.Blob) bool {
+		if snapshot.HasBlob(blob) {
+			return true
+		}
+		_, isComplete := r.config.Store.LookupComplete(blob.Key)
+		return (isComplete || blob.Size == 0) && r.config.Store.IsComplete(blob.SHA256)
 	}
 	for _, object := range slices.Concat(r.config.ListIndexObjects(ctx), r.config.Catalog.ListUnappliedRetiredLists()) {
-		batch = append(batch, referencedBlob{Blob: object.Blob, object: &object})
+		if !isStored(object.Blob) {
+			unstored = append(unstored, referencedBlob{Blob: object.Blob, object: new(object)})
+		}
 	}
 	for record, err := range r.config.Catalog.Records("") {
 		if err != nil {
-			return nil, errors.Join(err, checks.Wait())
+			return nil, err
 		}
 		// Peers request only live deltas, and the next generation retires a lost one.
-		if !record.Retired || !deltapath.IsDelta(record.Path) {
-			batch = append(batch, referencedBlob{Blob: record.Blob, filePath: record.Path})
+		if (!record.Retired || !deltapath.IsDelta(record.Path)) && !isStored(record.Blob) {
+			unstored = append(unstored, referencedBlob{Blob: record.Blob, file: new(record)})
 		}
 		for _, patch := range record.Patches {
-			if !record.Retired {
-				batch = append(batch, referencedBlob{Blob: patch.Blob})
+			if !record.Retired && !isStored(patch.Blob) {
+				unstored = append(unstored, referencedBlob{Blob: patch.Blob})
 			}
 		}
-		if len(batch) >= checkBatchSize {
-			startCheck()
-		}
 	}
-	startCheck()
-	err := checks.Wait()
-	for _, result := range results {
-		unstored = append(unstored, *result...)
-	}
-	return unstored, err
-}
-
-func (r *Restorer) isStored(blob index.Blob) bool {
-	stored, isComplete := r.config.Store.LookupHash(blob.SHA256)
-	if isComplete && stored.Key != blob.Key && blob.Size > 0 {
-		_, isComplete = r.config.Store.LookupComplete(blob.Key)
-	}
-	return isComplete
+	return unstored, nil
 }

@@ -33,7 +33,7 @@ const (
 
 var restoreRetryPolicy = backoff.Policy{Initial: minRestoreDelay, Max: maxRestoreDelay}
 
-// Config holds the dependencies of a [Restorer]. Only RebuildDelta may be nil.
+// Config holds the dependencies of a [Restorer]. Only RebuildDelta and FindLastExpired may be nil.
 type Config struct {
 	Store   *store.Store
 	Catalog *catalog.Catalog
@@ -61,6 +61,8 @@ type Config struct {
 	ListIndexObjects func(context.Context) []index.Location
 	// LoadRetiredLists applies the stored retired lists to Catalog.
 	LoadRetiredLists func(context.Context) error
+	// FindLastExpired returns a generation up to which retired files are requested, but not reported as lost.
+	FindLastExpired func() uint64
 	// OnPass is called at the end of each pass.
 	OnPass func(context.Context)
 }

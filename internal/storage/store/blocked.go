@@ -10,6 +10,7 @@ import (
 type mutationList struct {
 	mutex      sync.Mutex
 	startTimes list.List
+	endedCount int64
 }
 
 func (l *mutationList) addMutation() *list.Element {
@@ -22,6 +23,7 @@ func (l *mutationList) removeMutation(mutation *list.Element) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.startTimes.Remove(mutation)
+	l.endedCount++
 }
 
 // MeasureBlockedTime returns the age of the oldest write, sync or rename in progress, or zero if there is none.
@@ -33,4 +35,12 @@ func (s *Store) MeasureBlockedTime() time.Duration {
 		return time.Since(oldest.Value.(time.Time))
 	}
 	return 0
+}
+
+// CountMutations returns the number of writes, syncs and renames that have ended.
+func (s *Store) CountMutations() int64 {
+	mutations := &s.disk.mutations
+	mutations.mutex.Lock()
+	defer mutations.mutex.Unlock()
+	return mutations.endedCount
 }
