@@ -20,6 +20,21 @@ If the origin lacks something, it asks the replicas which of those files they ha
 | Use the replicas' last lists of missing files | A replica that is catching up has no current list, and it may be the one with the file. |
 | Hash at a removal inside the passes | Passes are serial, so publishes would wait for the whole verification. It has its own requests. |
 
+**Cost.** Seconds for a publish with two replicas on loopback and tiny files, as the median and the range. Both releases ran at the same
+time on a 32-core host with a load of 45 to 74, so the differences are approximate. The archive is not read again.
+
+| Files | Change | 0.3.0 | With the check |
+|---|---|---|---|
+| 5,000 | 1 file, 5 runs | 0.18 (0.15 to 0.18) | 0.21 (0.20 to 0.23) |
+| 5,000 | 2%, 3 runs | 0.23 (0.18 to 0.31) | 0.32 (0.23 to 0.36) |
+| 5,000 | The first after a restart, 1 run | 0.26 | 0.25 |
+| 60,000 | 1 file, 5 runs | 0.77 (0.46 to 0.81) | 1.04 (0.64 to 1.33) |
+| 60,000 | 2%, 3 runs | 0.96 (0.75 to 1.23) | 1.56 (1.02 to 1.72) |
+| 60,000 | The first after a restart, 1 run | 1.71 | 3.02 |
+
+At 60,000 files the check adds 0.35 s of CPU time at the origin, and 0.4 s at each replica. A first version looked up each file's record
+separately, for 11.9 µs each, and took 8.2 s against 4.9 s at a load of 90. One pass over the records (1.3 µs) and a `stat` (4.0 µs) replaced it.
+
 **A wrong first version** raced the restore against the replicas' majority, but a restore that failed at once ended before the
 first comparison. Each round then began a new check, so the second replica never counted. The unit test found it.
 

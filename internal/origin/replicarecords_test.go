@@ -24,7 +24,9 @@ func newTestRecords(t *testing.T) *replicaRecords {
 func TestCopiedPublishesAreListedButAreNotTheOriginsOwn(t *testing.T) {
 	records := newTestRecords(t)
 	testcheck.RequireNoError(t, records.log.RecordPublish("/archive", publishlog.Generation{Generation: 5}, nil))
-	copied, err := json.Marshal([]publishlog.Generation{{Generation: 7}, {Generation: 6}, {Generation: 5}, {Generation: 3}})
+	copied, err := json.Marshal([]publishlog.Generation{
+		{Generation: 7}, {Generation: 6}, {Generation: 5}, {Generation: 3},
+	})
 	testcheck.RequireNoError(t, err)
 	for _, content := range [][]byte{copied, []byte("damaged")} {
 		testcheck.RequireNoError(t, records.MergeRecord(replication.PublishLog, content))

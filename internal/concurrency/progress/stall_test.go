@@ -28,7 +28,8 @@ func TestOnlyATrackedTransferExtendsAStallTimeout(t *testing.T) {
 			time.Sleep(time.Second)
 			byteCount.Add(1)
 		}
-		if elapsed := time.Since(startTime); !errors.Is(context.Cause(ctx), ErrStalled) || elapsed > timeout+time.Second {
+		elapsed := time.Since(startTime)
+		if !errors.Is(context.Cause(ctx), ErrStalled) || elapsed > timeout+time.Second {
 			t.Errorf("expected a stall after %v, actual %v after %v", timeout, context.Cause(ctx), elapsed)
 		}
 	})
