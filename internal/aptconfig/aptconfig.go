@@ -42,6 +42,7 @@ func ParseConfiguration(items []string) Configuration {
 		}
 		configuration[name] = value
 	}
+	configuration.resolveRootDirectory()
 	return configuration
 }
 

@@ -64,7 +64,7 @@ func (s System) formatSettings(programPath string, archives []Settings) (string,
 		content, encodingError = content+line, cmp.Or(encodingError, err)
 	}
 	for _, method := range launchedMethods {
-		addSetting(formatMethodKey(method.scheme), s.resolvePath(launcherDirectory, method.scheme))
+		addSetting(formatMethodKey(method.scheme), launcherPathPrefix+s.resolvePath(launcherDirectory, method.scheme))
 	}
 	formatHook := func(name string) string {
 		return fmt.Sprintf("[ ! -x '%[1]s' ] || '%[1]s'", s.resolvePath(launcherDirectory, name))

@@ -8,3 +8,4 @@
 | `apt/impostor-on-gateway-port-does-not-stall-apt.py` | The listener also stalls `/-/challenge`; no `# slow` | That is now the first request, so the original listener would have ended each case with its 404. |
 | `apt/impostor-cannot-install-unsigned-package.py`, `apt/source-file-is-hashed-after-redirect.py` | New variant `--unrecorded-key` | The recorded key rejects the impostor before the fix that each script tests applies. |
 | `plain/missing-list-does-not-fail-other-transport.py` | Marked as an expected failure | The bug is open. |
+| `apt/root-directory-option-works.py` | It also requires that a withdrawn package fails | Stricter: the fix must not bypass the method. |

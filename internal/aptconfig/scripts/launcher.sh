@@ -14,7 +14,7 @@ needs_fetch() {
 	! is_checked_by_hook || return
 	[ "$scheme" != "$source_scheme" ] || return 0
 	case $settings in
-	*Dir::Bin::[Mm]ethods::"$source_scheme"='@SCRIPT_DIRECTORY@/mirror'*) return 1 ;;
+	*Dir::Bin::[Mm]ethods::"$source_scheme"=/../*'@SCRIPT_DIRECTORY@/mirror'*) return 1 ;;
 	esac
 }
 
