@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"os"
 	"slices"
 	"testing"
@@ -124,5 +125,22 @@ func TestPinsOfAFailedGenerationEndOnceItIsDecided(t *testing.T) {
 	testcheck.WaitUntil(t, "the end of the pin", func() bool { return !pins.IsPinned(abandoned[0].SHA256) })
 	if !pins.IsPinned(live[0].SHA256) {
 		t.Error("expected the pin of the live file")
+	}
+}
+
+func TestReplicaThatReturnsToAMemorySnapshotGetsTheLaterFilesBeforeItCounts(t *testing.T) {
+	t.Parallel()
+	o, replicas, _ := startCompleteSwarm(t, 1, 1)
+	receiver := replicas[0].receiver.Load()
+	serial, lossCount := receiver.pinSerial.Load(), receiver.inventory.lossCount.Load()
+	later := o.storeBlobs(10, 1)
+	testcheck.RequireNoError(t, o.publishBlobs(later))
+	testcheck.RequireNoError(t, receiver.config.Pins.unpinContents(listHashes(later), math.MaxUint64, 0))
+	replicas[0].collectGarbage()
+	receiver.pinSerial.Store(serial)
+	receiver.inventory.lossCount.Store(lossCount)
+	testcheck.RequireNoError(t, o.publishBlobs(o.storeBlobs(20, 1)))
+	if !replicas[0].hasAll(later...) {
+		t.Error("expected the file that was published after the snapshot")
 	}
 }

@@ -38,8 +38,8 @@ func (r *Receiver) reportStatus(request) ([]byte, error) {
 		return nil, fmt.Errorf("a disk operation has been blocked for %.0f s", blockedTime.Seconds())
 	}
 	return json.Marshal(receiverStatus{
-		Instance: r.instance, StateVersion: r.config.States.StateVersion(), LossCount: r.inventory.lossCount.Load(),
-		ReceivedBytes: r.receivedBytes.Load(), IsWriting: isWriting,
+		Instance: *r.instance.Load(), StateVersion: r.config.States.StateVersion(),
+		LossCount: r.inventory.lossCount.Load(), ReceivedBytes: r.receivedBytes.Load(), IsWriting: isWriting,
 	})
 }
 
@@ -58,7 +58,7 @@ func (r *Receiver) pinBlobs(request request) ([]byte, error) {
 			return nil, fmt.Errorf("check the pinned files: %w", err)
 		}
 	}
-	return json.Marshal(r.inventory.listMissing())
+	return r.encodePinResponse()
 }
 
 // replacePins is pinBlobs, but also ends every other pin up to the request's generation.
@@ -83,7 +83,13 @@ func (r *Receiver) replacePins(request request) ([]byte, error) {
 	if err := r.config.Pins.unpinContents(unlisted, generation, request.state.Certificate.Epoch); err != nil {
 		return nil, err
 	}
-	return json.Marshal(r.inventory.listMissing())
+	return r.encodePinResponse()
+}
+
+func (r *Receiver) encodePinResponse() ([]byte, error) {
+	missing := r.inventory.listMissing()
+	missing.Serial = r.pinSerial.Add(1)
+	return json.Marshal(missing)
 }
 
 // applyPins pins blobs, records which are missing, and gives the others their keys, by which sessions find them.

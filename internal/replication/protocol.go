@@ -39,6 +39,8 @@ const (
 	nameParameter       = "name"
 	// sweepParameter, if present, makes a request for pinPath check the file of every pin.
 	sweepParameter = "sweep"
+	// serialParameter is the last [missingList.Serial] that the origin has received.
+	serialParameter = "serial"
 )
 
 // Size limits of messages.
@@ -64,7 +66,8 @@ var recordNames = []RecordName{PublishLog, PublishedEntries, Account}
 
 // receiverStatus is the JSON response of statusPath.
 type receiverStatus struct {
-	// Instance is random for each process. A new one may have an old or empty disk.
+	// Instance is random for each process, and after the restore of a memory snapshot.
+	// A new one may have an old or empty disk.
 	Instance     string             `json:"instance"`
 	StateVersion index.StateVersion `json:"state_version"`
 	// LossCount is the number of times that the instance has lost pinned content.
@@ -79,6 +82,8 @@ type missingList struct {
 	// LossCount is that of the status before Hashes was computed.
 	LossCount uint64       `json:"loss_count"`
 	Hashes    []index.Hash `json:"hashes"`
+	// Serial is the number of requests for pins that the instance has completed.
+	Serial uint64 `json:"serial,omitempty"`
 }
 
 // encodedBlobSize is the size of a blob's key, size, hash and piece root.

@@ -53,8 +53,10 @@ type ReceiverConfig struct {
 
 // Receiver is the replica's side of the protocol. It is safe for concurrent use.
 type Receiver struct {
-	config    ReceiverConfig
-	instance  string
+	config   ReceiverConfig
+	instance atomic.Pointer[string]
+	// pinSerial is the last [missingList.Serial].
+	pinSerial atomic.Uint64
 	inventory *inventory
 	listener  *upgradeListener
 
@@ -66,11 +68,13 @@ type Receiver struct {
 
 // NewReceiver returns a receiver, which answers no request until it runs.
 func NewReceiver(config ReceiverConfig) *Receiver {
-	return &Receiver{
-		config: config, instance: rand.Text(), listener: newUpgradeListener(),
+	r := &Receiver{
+		config: config, listener: newUpgradeListener(),
 		inventory:   newInventory(config.Pins, config.Store),
 		initialSync: durable.NewInitialSync(config.RecordDirectory, config.DataDirectories...),
 	}
+	r.instance.Store(new(rand.Text()))
+	return r
 }
 
 // UpgradeHandler returns the handler for [Path].
@@ -165,7 +169,7 @@ func (r *Receiver) wrapHandler(handle requestHandler) http.HandlerFunc {
 			return
 		}
 		query := httpRequest.URL.Query()
-		if query.Has(instanceParameter) && query.Get(instanceParameter) != r.instance {
+		if query.Has(instanceParameter) && !r.confirmInstance(query) {
 			http.Error(writer, "the replica has restarted", http.StatusConflict)
 			return
 		}
@@ -182,6 +186,20 @@ func (r *Receiver) wrapHandler(handle requestHandler) http.HandlerFunc {
 		}
 		_, _ = writer.Write(response) // The origin repeats a request whose response it misses.
 	}
+}
+
+// confirmInstance reports whether the request is for this instance. It begins a new one if the origin has received an
+// answer that this one has not sent, because a restored memory snapshot has then lost pins.
+func (r *Receiver) confirmInstance(query url.Values) bool {
+	instance := r.instance.Load()
+	if query.Get(instanceParameter) != *instance {
+		return false
+	}
+	if serial, err := strconv.ParseUint(query.Get(serialParameter), 10, 64); err == nil && serial > r.pinSerial.Load() {
+		r.instance.CompareAndSwap(instance, new(rand.Text()))
+		return false
+	}
+	return true
 }
 
 func checkSender(httpRequest *http.Request, state *index.SignedState) error {

@@ -182,6 +182,7 @@ func (s *synchronizer) formatPinQuery(generation uint64) url.Values {
 	return url.Values{
 		generationParameter: {strconv.FormatUint(generation, 10)},
 		retentionParameter:  {strconv.FormatUint(s.RetainedGenerations, 10)},
+		serialParameter:     {strconv.FormatUint(s.missing.Serial, 10)},
 	}
 }
 
