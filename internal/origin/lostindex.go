@@ -6,11 +6,23 @@ import (
 	"fmt"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/quorum"
+	"pkgswarm/internal/storage/store"
 )
 
 // errIndexLost reports a released head whose index no reachable node has, as after a restore of the origin together
 // with the trackers. The catalog stays at its earlier generation, and a publish builds that head's child from there.
 var errIndexLost = errors.New("no reachable node has it; the next publish continues without it")
+
+// isIndexLost reports whether cause, the failure to load the index of the recovered head, is permanent.
+func (o *origin) isIndexLost(ctx context.Context, recovery quorum.Recovery, cause error) bool {
+	if errors.Is(cause, store.ErrMissing) && !recovery.IsReplicated || errors.Is(cause, quorum.ErrObjectLost) {
+		return true
+	}
+	// A thief can commit an index that fails in any way, so only the failures of the trackers are temporary.
+	isTemporary := ctx.Err() != nil || errors.Is(cause, quorum.ErrFetchFailed) || errors.Is(cause, quorum.ErrConflict)
+	return cause != nil && !isTemporary && o.mayBeForged(recovery.State.Head.Head)
+}
 
 // acceptLostIndex makes head the parent of the next generation, unless a replica may have its index. The paths that
 // only that index lists would end.
@@ -26,7 +38,7 @@ func (p *publication) acceptLostIndex(ctx context.Context, head index.Head) erro
 		return fmt.Errorf("only a replica can have the index of generation %d: %w; start it, or run "+
 			"'pkgswarm roster remove-replica'", head.Generation, err)
 	}
-	if isRecoverable {
+	if isRecoverable && !p.mayBeForged(head) {
 		return fmt.Errorf("a replica has the index of generation %d, but has not sent it; publish again",
 			head.Generation)
 	}

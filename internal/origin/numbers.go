@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -40,6 +41,9 @@ func (p *publication) reserveNumbers(ctx context.Context, pieceCount uint64) (qu
 	}, pieceCount)
 	p.startStage("building the index")
 	reservation, restoreTime, err := p.proposer.ReserveAbove(ctx, parent.Generation, pieceCount, lastLost)
+	if errors.Is(err, quorum.ErrEpochExhausted) {
+		err = p.requireNewEpoch(err)
+	}
 	if err != nil {
 		return quorum.Reservation{}, err
 	}

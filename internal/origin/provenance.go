@@ -21,6 +21,11 @@ type epochRange struct {
 	Last  index.Epoch `json:"last"`
 }
 
+// containsEpochs reports whether r includes previous, and ends with current.
+func (r epochRange) containsEpochs(previous, current index.Epoch) bool {
+	return r.First <= previous && r.Last == current
+}
+
 // loadTrustedEpochs returns the zero range if the file is missing or damaged.
 func (o *origin) loadTrustedEpochs() (trusted epochRange, _ error) {
 	encoded, err := os.ReadFile(o.joinPath(trustedEpochsFileName))
@@ -62,7 +67,14 @@ func (o *origin) saveTrustedEpochs(state *index.SignedState, previousEpoch index
 // isCatalogEpochTrusted reports whether no recovery from a theft lies between the catalog's generation and epoch.
 func (o *origin) isCatalogEpochTrusted(epoch index.Epoch) (bool, error) {
 	trusted, err := o.loadTrustedEpochs()
-	return trusted.First <= index.ComputeEpoch(o.catalog.Generation()) && trusted.Last == epoch, err
+	return trusted.containsEpochs(index.ComputeEpoch(o.catalog.Generation()), epoch), err
+}
+
+// mayBeForged reports whether a recovery from a theft lies between head and the signing key's epoch.
+func (o *origin) mayBeForged(head index.Head) bool {
+	headEpoch, epoch := index.ComputeEpoch(head.Generation), o.states.State().Certificate.Epoch
+	trusted, err := o.loadTrustedEpochs()
+	return err == nil && headEpoch < epoch && !trusted.containsEpochs(headEpoch, epoch)
 }
 
 // selectTrustedLookup returns the query for the entries that restrict a publish. After a theft, they are those that

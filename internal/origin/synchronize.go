@@ -12,7 +12,6 @@ import (
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/rotation"
 	"pkgswarm/internal/quorum"
-	"pkgswarm/internal/storage/store"
 )
 
 const (
@@ -227,7 +226,7 @@ func (o *origin) recoverIndex(ctx context.Context, recovery quorum.Recovery) err
 	if err == nil {
 		err = incoming.Commit()
 	}
-	if errors.Is(err, store.ErrMissing) && !recovery.IsReplicated || errors.Is(err, quorum.ErrObjectLost) {
+	if o.isIndexLost(ctx, recovery, err) {
 		err = fmt.Errorf("%w: %w", err, errIndexLost)
 	}
 	if err != nil {

@@ -154,6 +154,9 @@ func (p *Proposer) attemptRecovery(ctx context.Context, goal goal) (Recovery, er
 	}, nil
 }
 
+// ErrFetchFailed reports that a voter which may hold an object has not sent it.
+var ErrFetchFailed = errors.New("a voting tracker has not answered")
+
 // FetchObject writes a committed index object from any voter to destination.
 // After an error, destination may hold partial or unverified content. The error
 // wraps [ErrConflict] if a newer commit has replaced the object.
@@ -161,6 +164,9 @@ func (p *Proposer) FetchObject(ctx context.Context, object index.Blob, destinati
 	err := p.client.fetchObject(ctx, object, destination)
 	if err == nil {
 		return nil
+	}
+	if !errors.Is(err, ErrObjectLost) {
+		err = fmt.Errorf("%w: %w", ErrFetchFailed, err)
 	}
 	recovery, recoverErr := p.Recover(ctx)
 	isListed := slices.ContainsFunc(recovery.Objects, func(listed index.Blob) bool {

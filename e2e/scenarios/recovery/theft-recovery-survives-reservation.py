@@ -11,34 +11,20 @@ Expected: `publish` succeeds. The control reserves the next generation and the n
 # variants: --piece-numbers --voter --epoch-end --released
 from lib import IS_CONTROL
 
-import base64
 import os
 import shutil
 import socket
-import ssl
 import sys
 
 from lib.check import run_check
 from lib.cluster import BACKUP_FILE_NAMES, start_cluster
 from lib.network import split_address
-from lib.process import format_output, run_command
+from lib.process import format_output
 from lib.protocol import decode_fields, encode_field, encode_varint, read_varint
+from lib.quorum import convert_key, create_quorum_context
 
-PKCS8_ED25519_PREFIX = bytes.fromhex("302e020100300506032b657004220420")
 MAX_COUNTER, LAST_GENERATION_OF_FIRST_EPOCH = 2**63 - 1, 10**8 - 1
 STATE_VERSION_FIELD, RESERVE_FIELD, GRANTED_FIELD = 1, 4, 8
-
-
-def create_quorum_context(directory, stolen_key_path):
-    seed = base64.b64decode(stolen_key_path.read_text().strip().split("+", 4)[4])[1:]
-    key_path, certificate_path = directory / "client.key", directory / "client.crt"
-    key_path.write_text(f"-----BEGIN PRIVATE KEY-----\n{base64.b64encode(PKCS8_ED25519_PREFIX + seed).decode()}\n-----END PRIVATE KEY-----\n")
-    run_command("openssl", "req", "-x509", "-key", key_path, "-subj", "/CN=client", "-out", certificate_path)
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    context.load_cert_chain(certificate_path, key_path)
-    context.set_alpn_protocols(["pkgswarm-quorum/1"])
-    return context
 
 
 def send_reservation(context, tracker, *numbers):
@@ -57,8 +43,8 @@ def check_promise():
         published = cluster.publish_once()
         backup_directory = origin.create_backup("backup", BACKUP_FILE_NAMES)
         uses_voter_key = "--voter" in sys.argv
-        context = create_quorum_context(cluster.directory,
-                                        cluster.directory / "keys/0.key" if uses_voter_key else backup_directory / "signing.key")
+        context = create_quorum_context(convert_key(
+            cluster.directory, cluster.directory / "keys/0.key" if uses_voter_key else backup_directory / "signing.key"))
         generation, next_piece_number = published["generation"] + 1, published["next_piece_number"] + 1000
         if not IS_CONTROL and "--epoch-end" in sys.argv:
             generation = LAST_GENERATION_OF_FIRST_EPOCH
