@@ -2,15 +2,18 @@
 """Every connected peer eventually sees an acknowledged generation.
 
 Trigger: the origin stops after the acknowledgement, before a briefly paused peer has fetched anything.
-The swarm has two replicas.
+The swarm has two replicas, or none with --without-replicas.
 Control: the origin keeps running.
 Expected: the peer reaches the generation within 45 s.
 """
+# variants: --without-replicas
+# expected-failure --without-replicas: acknowledged; the peer is on
 
 from lib import IS_CONTROL
 
 import contextlib
 import signal
+import sys
 
 from lib.archive import write_suite
 from lib.check import run_check, wait_until
@@ -18,7 +21,7 @@ from lib.cluster import start_cluster
 
 
 def check_promise():
-    with start_cluster(replica_count=2) as cluster:
+    with start_cluster(replica_count=0 if "--without-replicas" in sys.argv else 2) as cluster:
         write_suite(cluster.archive_directory, [("hello", "1.0", 50_000)])
         peer = cluster.spawn_peer()
         peer.wait_for_generation(cluster.publish_once()["generation"])

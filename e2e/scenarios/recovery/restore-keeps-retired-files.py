@@ -3,8 +3,14 @@
 
 Trigger: the origin is restored from the guide's three-file backup, and only its two replicas have a retired package.
 Expected: a peer that is held one generation behind still gets it. The control restores the whole state directory.
+With --without-replicas, no copy of that package remains.
 """
+# variants: --without-replicas
+# expected-failure --without-replicas: ; the origin lists the file as lost:
 from lib import IS_CONTROL
+
+import sys
+
 from lib.check import run_check
 from lib.cluster import BACKUP_FILE_NAMES, create_cluster
 
@@ -13,7 +19,7 @@ PATH = "pool/hello_1_all.deb"
 
 def check_promise():
     with create_cluster() as cluster:
-        cluster.start_servers(replica_count=2)
+        cluster.start_servers(replica_count=0 if "--without-replicas" in sys.argv else 2)
         peer = cluster.start_peer()
         peer.wait_for_status("generation", cluster.publish_suite([("hello", "1", 5000)]))
         peer.run_command("hold")
