@@ -1,35 +1,68 @@
-# Which release file apt gets
+# One owner for lists that are ahead of the mirror
 
-## Problem
+Three paths gave apt the peer's release file, each with its own conditions, and one wrote no record. Nothing ended that state.
+`aptmethod/ahead` now has the rule for entering it, the record and the rule for leaving it. The method has one function that delivers the file.
 
-`apt update` succeeded with lists older than its mirror's, and lists that were ahead of the mirror failed later downloads.
-[The bug record](bugs/lists-differ-from-mirror.md) has the cases.
-
-## Options
+## Knowing that the generation has every index
 
 | Option | Result |
 |---|---|
-| Take release files only from the mirror | Prototyped earlier: it fixed eight issues and failed 12 scenarios, because a fix cannot be installed while mirrors lag or are down. |
-| Compare with a request that is conditional on the peer's file | It saves the mirror one release file for each publish and machine. But it must wait for the peer, and 304 does not tell an equal mirror from a lagging one. |
-| **Send apt's own request concurrently** | Chosen. The mirror gets exactly the request of stock apt, and it wins a tie. |
+| A flag in the head | It changes a signed format, and does not say what is missing. |
+| A header with the absent indexes | The peer would load every section, and a peer of 0.3.0 would not send it. |
+| `HEAD` for each selected index, with a required space that no disk has | Chosen. 404 means absent, 507 listed, 200 stored. The peer fetches nothing, and 0.3.0 answers alike. |
 
-A mirror has failed only when apt would give up. The earlier limit of 10 s hid the update of a mirror that answered after 12 s.
-The cost is stock apt's wait: 7 s for a refused connection, and about 4 minutes for a silent mirror.
+The selection is what `apt-get indextargets` prints, plus the present lists for sources that the sandbox user cannot read.
+An index without a SHA-256 hash cannot be asked for, and counts as listed.
 
-The probe of the servers was first a conditional request for the release file. The origin ignores `If-Modified-Since` for indexes, so each machine
-would have downloaded it. It is now a request for an absent by-hash path, which package proxies pass on, and whose 404 differs from a filter's 403.
-No answer is cached: a cached success would put lists ahead during an outage of the origin. Only a machine whose mirror lags sends the probe,
-and the peer's own probe for each generation is gone.
+## Returning to the mirror
 
-The method records in `lists/auxfiles` which release files were ahead. `apt disable` deletes those lists, because apt ignores an older release.
-The record also sends packages to the servers first while the mirror lags, so that a CDN keeps no 404.
+apt ignores a release file that is older than its present one, and the sandbox user cannot change the lists. So root's hook decides, before the update.
 
-## Limit
+| Option | Result |
+|---|---|
+| Delete the lists | The update could then get any old release, and an offline machine would be left without lists. |
+| Keep the mirror's last file, and restore that | It also deletes the indexes of an offline machine. |
+| Decide in the method, and repeat the update from the hook after it | It needs a nested update under the outer one's lock, without that one's options. |
+| Fetch only the release files with stock apt into a temporary directory, and install the verified one | Chosen. apt applies the keyring, the credentials and the mirror list, and its own check of the `Date` protects the update that follows. |
 
-No method sees the download of a URI from `--print-uris`, and the update cannot know that one will follow. Such a URI can therefore be missing
-at the mirror whenever lists may be ahead. The same path exists at the origin and the replicas.
+That fetch also asks the other repositories once more. It runs only if no server answers and the peer lacks the upgrade.
+A record of 0.3.0 has no `Date` of the mirror, so until its next update any release that apt accepts may replace it.
 
-## Wrong guess
+## The swarm disappears between the update and the upgrade
 
-Go tests relied on the peer's modification time, which is the `Date`. With the mirror's time, two generations in one second gave 304, as with stock apt.
-The generated archive now dates `InRelease`.
+apt has then chosen a version and a hash, and no reachable machine has those bytes. A method can only deliver them or fail.
+
+The attempt was an update that ends only when the whole upgrade is downloaded, as a hook that runs `apt-get -d dist-upgrade`.
+The origin was killed after that update:
+
+| Command | With the attempt | Stock apt |
+|---|---|---|
+| `apt-get upgrade` | exit 0 | exit 0 |
+| `apt-get install` of another package that changed in the same publish | exit 100 | exit 0 |
+
+The update cannot know the next command. To pass the second row it would have to download every file that the mirror lacks, or never lead the mirror,
+and the second would delay a security fix while mirrors lag. The attempt also makes each update as slow as the upgrade, so it was dropped.
+Instead, a peer that prefetches skips its random delay within 5 s of such an update, the error says to update, and that update returns to the mirror.
+`apt/upgrade-survives-loss-of-swarm-after-update.py` shows the rest. No test shows the skipped delay, which is 1 ms in a swarm of two.
+
+Two more cases without replicas have the same cause, an only copy that is unreachable or destroyed: an origin that stops right after a publish, and one that is
+restored without its store. Their scripts have the variant `--without-replicas`.
+
+## Cost
+
+Seconds for `apt-get update` on loopback, as the fastest of three, in two alternating runs. The host was overloaded, so differences below 0.1 s are noise,
+and so is apt 2.6 with 30 suites, which took 3.5 to 7.4 s with either binary.
+
+| apt | Suites | Update | 0.3.0 | Now |
+|---|---|---|---|---|
+| 2.6 | 3 | no change | 0.68, 0.74 | 0.78 |
+| 2.6 | 3 | goes ahead | 0.69, 0.86 | 1.01 |
+| 2.6 | 3 | stays ahead | 0.74, 0.84 | 0.77 |
+| 3 | 3 | no change | 0.15, 0.19 | 0.20 |
+| 3 | 3 | goes ahead | 0.18, 0.21 | 0.24 |
+| 3 | 3 | stays ahead | 0.19, 0.19 | 0.24 |
+| 3 | 30 | no change | 0.34, 0.52 | 0.58 |
+| 3 | 30 | goes ahead | 0.58, 0.68 | 0.76 |
+| 3 | 30 | stays ahead | 0.50, 0.59 | 0.66 |
+
+An update that finds lists ahead asks one server for its signed state, and waits up to 4 s if none answers.
