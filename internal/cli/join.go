@@ -133,6 +133,9 @@ func joinSwarm(command *cobra.Command, options aptEnableOptions, swarm *index.Sw
 	if configPath := filepath.Join(system.Root, name.locateConfigFile()); name != "" {
 		peerFlags += " --config " + configPath
 		if configContent != "" {
+			if command.Flags().Changed(stateDirectoryFlag) { // "leave" needs it after "apt disable".
+				configContent += fmt.Sprintf("\n%s = %q\n", stateDirectoryFlag, change.settings.StateDirectory)
+			}
 			err = durable.WriteFile(configPath, []byte(configContent), 0o644)
 		}
 	}

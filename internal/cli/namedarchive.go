@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -224,18 +225,43 @@ stored files. apt's sources and the machine's other archives do not change.`,
 	return command
 }
 
+// findStateDirectory returns the state directory of the named archive of system, which lies below its root.
+func findStateDirectory(ctx context.Context, system aptconfig.System) (string, error) {
+	name, flags := archiveName(system.ArchiveName), newPeerCommand().Flags()
+	directory := name.locateStateDirectory()
+	if config.ApplyFile(flags, filepath.Join(system.Root, name.locateConfigFile())) == nil &&
+		flags.Changed(stateDirectoryFlag) {
+		directory = flags.Lookup(stateDirectoryFlag).Value.String()
+	}
+	configuration, _ := system.ReadConfiguration(ctx) // Without one, apt names no state directory.
+	for _, archive := range configuration.ListArchives() {
+		if archive.Name == system.ArchiveName && archive.StateDirectory != "" {
+			directory = archive.StateDirectory
+		}
+	}
+	isBelow := func(root, path string) bool {
+		relativePath, err := filepath.Rel(root, path)
+		return err == nil && filepath.IsLocal(relativePath)
+	}
+	if !isBelow(system.Root, directory) { // It was recorded inside that root.
+		directory = filepath.Join(system.Root, directory)
+	}
+	root, rootErr := filepath.EvalSymlinks(system.Root)
+	if target, err := filepath.EvalSymlinks(directory); rootErr == nil && err == nil && !isBelow(root, target) {
+		return "", fmt.Errorf("%s leads to %s, outside of %s: run the command inside that root", directory, target, root)
+	}
+	return directory, nil
+}
+
 // leaveArchive deletes the settings last, so that a repetition completes an interrupted call.
 func leaveArchive(command *cobra.Command, system aptconfig.System) error {
 	name := archiveName(system.ArchiveName)
 	if names := listNamedArchives(system.Root); !slices.Contains(names, name) {
 		return fmt.Errorf("this machine has not joined %s; its named archives are %v", name.describeArchive(), names)
 	}
-	stateDirectory := filepath.Join(system.Root, name.locateStateDirectory())
-	configuration, _ := system.ReadConfiguration(command.Context()) // Without one, apt names no state directory.
-	for _, archive := range configuration.ListArchives() {
-		if archive.Name == system.ArchiveName && archive.StateDirectory != "" {
-			stateDirectory = archive.StateDirectory
-		}
+	stateDirectory, err := findStateDirectory(command.Context(), system)
+	if err != nil {
+		return err
 	}
 	hasUnit := system.Root == "/" && canStartUnit(name.formatUnitName())
 	if !hasUnit && control.IsListening(stateDirectory) {

@@ -119,6 +119,12 @@ func (p *peer) refetchEntry(ctx context.Context, entry index.Entry) error {
 	if p.local.State().HasTLSSource && p.config.Prefetch != PrefetchAll && !debian.IsIndexPath(entry.Path) {
 		ctx = demand.WithTLS(ctx)
 	}
+	// The file takes back its own space, even if indexes have grown meanwhile.
+	reservation, err := p.store.AcquireRequired(entry.Blob)
+	if err != nil {
+		return err
+	}
+	defer reservation.Release()
 	return p.fetcher.FetchEntry(ctx, entry)
 }
 

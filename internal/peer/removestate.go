@@ -15,7 +15,7 @@ import (
 
 // stateNames is an extended regular expression for the names that a peer creates in its state directory, apart
 // from the trees of an export. packaging/debian/postrm has a copy, because a purge runs without the program.
-const stateNames = `store|replica|prefetch-lists|state(-copy|-unmerged)?|catalog\.db.*|` +
+const stateNames = `store|replica|prefetch-lists|state(-copy|-unmerged)?|catalog\.db(\.object)?|` +
 	`(peer|usage|late-deltas)\.json(\.backup)?|` +
 	`apt-(overrides\.json|withdrawn|hold)|export-state(\.roster)?|export-spare\.replacement|scrub-(time|cursor)|` +
 	`control\.sock|\.pkgswarm-(lock|probe)-.+|\..+[0-9]{15}`
@@ -38,7 +38,7 @@ func RemoveState(stateDirectory string) (remainingNames []string, err error) {
 	}
 	trees := export.ListStagingTrees(filepath.Join(stateDirectory, stagingTreeName))
 	for _, entry := range entries {
-		if directory := filepath.Join(stateDirectory, entry.Name()); entry.IsDir() && export.IsTree(directory) {
+		if directory := filepath.Join(stateDirectory, entry.Name()); entry.IsDir() && export.IsOwnTree(directory) {
 			trees = append(trees, directory)
 		}
 	}

@@ -12,3 +12,8 @@ They need a program that lacks a feature of 0.3.0, so they keep f16bded, with un
 | `TestEachReleaseUsesTheDeltaFormatsThatItReads` | Delta format 2 |
 
 `state-of-every-release-is-continued.py` and `TestStateOfEveryReleaseOpensWhole` gained a case for f16bded.
+
+The model tester `break-store` found these as strict as before. It also found that some tests check less with 0.3.0, which has the features whose absence they covered:
+`replicas-serve-like-the-origin.py --released-peers`, `TestPeersOfThePreviousReleaseIgnorePendingDeltas`, and probably `site-cache-is-preferred.py --released`,
+`lost-delta-does-not-block-old-export.py`, `rotation-by-old-release-keeps-roster.py` and `rotation-distrusts-one-old-tracker.py`. Programs of 0.2.1 are no longer supported.
+Its stored hold is, so `upgrade-keeps-hold-and-withdrawals.py` has the variant `--0.2.1`.

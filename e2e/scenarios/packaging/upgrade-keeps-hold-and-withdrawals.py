@@ -3,9 +3,10 @@
 
 Trigger: the previous release has enabled apt, and its peer has saved a hold and a withdrawal. Every node then stops, and the
 binary is replaced. `apt enable` runs again, as in the package's upgrade. With --old-scripts, it does not.
+With --0.2.1, that release has saved them.
 Expected: apt keeps the held lists, refuses the withdrawn package, and installs another. The control keeps the previous release.
 """
-# variants: --old-scripts
+# variants: --old-scripts --0.2.1
 
 from lib import IS_CONTROL
 
@@ -16,11 +17,13 @@ from lib.check import run_check, wait_until
 from lib.process import run_command
 from lib.site import start_site
 
+VARIABLE_NAME = "PKGSWARM_0_2_1_BINARY" if "--0.2.1" in sys.argv else "PKGSWARM_RELEASED_BINARY"
+
 
 def check_promise():
     with start_site() as site:
         site.publish_suite([("harmful", "1", 1000), ("hello", "1", 1000)])
-        current_path, site.cluster.binary_path = site.cluster.binary_path, os.environ["PKGSWARM_RELEASED_BINARY"]
+        current_path, site.cluster.binary_path = site.cluster.binary_path, os.environ[VARIABLE_NAME]
         peer = site.start_peer("--prefetch=off")
         machine = site.create_machine("trixie").enable_peer(peer)
         machine.require_success("apt-get update --error-on=any")

@@ -3,7 +3,7 @@
 
 Trigger: a swarm has two replicas and no mirror. Six peers request 24 new packages together. With --killed, the origin is
 killed after its acknowledgement. With --silent, its packets are dropped. With --released-peers, half of the peers run
-the previous release, which knows no replicas.
+the previous release.
 Expected: every peer gets every package without an error, the content servers send at most two copies, and each running
 one sends a part. In the control, the origin keeps running.
 """

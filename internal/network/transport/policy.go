@@ -99,6 +99,20 @@ func listInterfaceAddresses() []net.Addr {
 	defer cache.mutex.Unlock()
 	if time.Now().After(cache.expiresAt) {
 		cache.addresses, _ = net.InterfaceAddrs()
+		interfaces, _ := net.Interfaces()
+		for _, networkInterface := range interfaces {
+			if networkInterface.Flags&net.FlagUp != 0 {
+				continue
+			}
+			// The subnet of such an interface has no route, so its addresses belong to remote hosts.
+			inactiveAddresses, _ := networkInterface.Addrs()
+			for _, inactive := range inactiveAddresses {
+				isSame := func(address net.Addr) bool { return address.String() == inactive.String() }
+				if position := slices.IndexFunc(cache.addresses, isSame); position >= 0 {
+					cache.addresses = slices.Delete(cache.addresses, position, position+1)
+				}
+			}
+		}
 		cache.expiresAt = time.Now().Add(lifetime)
 	}
 	return cache.addresses

@@ -9,10 +9,10 @@ import (
 	"pkgswarm/internal/durable"
 )
 
-// IsTree reports whether directory is an exported tree or a copy of one.
-func IsTree(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, markerPath))
-	return err == nil
+// IsOwnTree reports whether a peer has exported to directory, which is false for a copy of an export.
+func IsOwnTree(directory string) bool {
+	_, isValid := checkIdentity(directory)
+	return isValid
 }
 
 // RemoveTrees deletes the metadata and the links into storeDirectory from trees that no [Exporter] uses.

@@ -60,7 +60,10 @@ func parseObjectPath(relativePath string) (contentHash index.Hash, isObject bool
 }
 
 // IsPresent reports whether the directory holds an exported tree.
-func (e *Exporter) IsPresent() bool { return IsTree(e.directory) }
+func (e *Exporter) IsPresent() bool {
+	_, err := os.Stat(filepath.Join(e.directory, markerPath))
+	return err == nil
+}
 
 // IsDeleted reports whether the exported tree has lost its marker, a directory of its root, or every file of its root.
 // The store's deletions remove single files, but no directory.

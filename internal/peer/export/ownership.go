@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/durable"
+	"pkgswarm/internal/foreignfile"
 )
 
 func (e *Exporter) prepareDirectories() (err error) {
@@ -58,6 +59,8 @@ func (e *Exporter) probeExchange() error {
 	return nil
 }
 
+const maxIdentitySize = 1 << 10
+
 // readIdentity describes the inode of directory.
 func readIdentity(directory string) ([]byte, error) {
 	var status unix.Statx_t
@@ -69,7 +72,7 @@ func readIdentity(directory string) ([]byte, error) {
 
 // checkIdentity reports whether the tree at directory has an identity file, and whether a peer wrote that there.
 func checkIdentity(directory string) (isPresent, isValid bool) {
-	recorded, readErr := os.ReadFile(filepath.Join(directory, identityPath))
+	recorded, readErr := foreignfile.ReadFile(filepath.Join(directory, identityPath), maxIdentitySize)
 	actual, err := readIdentity(directory)
 	return !errors.Is(readErr, fs.ErrNotExist), err == nil && bytes.Equal(recorded, actual)
 }

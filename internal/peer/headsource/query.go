@@ -282,7 +282,9 @@ func (s *Source) runPolls(ctx context.Context) {
 		}
 		serverURLs = SampleItems(serverURLs, polledServerCount)
 		if !isTrackerUnreliable && tickCount%(pollFactor*contentServerPollFactor) == 0 {
-			serverURLs = SampleItems(s.config.States.Roster().OmitReplica(s.config.ReplicaKey).ContentServerURLs(), 1)
+			roster := s.config.States.Roster().OmitReplica(s.config.ReplicaKey)
+			serverURLs = append(SampleItems(roster.ContentServerURLs(), 1),
+				SampleItems(roster.Mirrors, polledServerCount-1)...)
 		}
 		pollContext, cancel := progress.WithTimeout(ctx, serverTimeout)
 		s.queryServers(pollContext, serverURLs, func(bool) {})

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/format/index"
 )
@@ -44,7 +46,8 @@ func (s *Store) linkGroup(ctx context.Context, sources []LinkSource, onComplete 
 			return nil
 		}
 		err = batch.linkFile(source)
-		if isDataLoss(err) || errors.Is(err, ErrWithdrawn) || errors.Is(err, fs.ErrPermission) {
+		if isDataLoss(err) || errors.Is(err, ErrWithdrawn) || errors.Is(err, fs.ErrPermission) ||
+			errors.Is(err, unix.EXDEV) {
 			return nil
 		}
 		mutex.Lock()

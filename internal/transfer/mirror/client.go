@@ -238,12 +238,13 @@ func refusesRange(requestedRange string, response *http.Response) bool {
 	}
 	offset, _, err := parseContentRange(response.Header.Get("Content-Range"))
 	switch response.StatusCode {
-	case http.StatusBadRequest, http.StatusRequestedRangeNotSatisfiable, http.StatusNotImplemented:
+	case http.StatusBadRequest, http.StatusForbidden, http.StatusRequestedRangeNotSatisfiable,
+		http.StatusInternalServerError, http.StatusNotImplemented:
 		return true
 	case http.StatusOK:
 		return err == nil
 	case http.StatusPartialContent:
-		return err == nil && !strings.HasPrefix(requestedRange, fmt.Sprintf("bytes=%d-", offset))
+		return err != nil || !strings.HasPrefix(requestedRange, fmt.Sprintf("bytes=%d-", offset))
 	}
 	return false
 }

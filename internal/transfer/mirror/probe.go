@@ -84,7 +84,7 @@ func (f *fetch) probeServer(ctx context.Context, target *server, timeout time.Du
 	err := f.checkSynchronized(ctx, target, timeout)
 	if err == nil {
 		err = f.tryPaths(func(path string) error {
-			return f.probeURL(ctx, target.formatURL(path), newFileHeader(path))
+			return f.probeURL(ctx, target.formatURL(path), newFileHeader(path), false)
 		})
 	}
 	if err != nil && (ctx.Err() == nil || errors.Is(context.Cause(ctx), errStalled)) {
@@ -96,22 +96,25 @@ func (f *fetch) probeServer(ctx context.Context, target *server, timeout time.Du
 	return err
 }
 
-// probeURL returns nil if fileURL has the size of the blob, or if its server does not implement HEAD.
-func (f *fetch) probeURL(ctx context.Context, fileURL string, header http.Header) error {
+// probeURL returns nil if fileURL has the size of the blob. Unless needsAnswer is set, it also does if the server does
+// not implement HEAD.
+func (f *fetch) probeURL(ctx context.Context, fileURL string, header http.Header, needsAnswer bool) error {
 	request := httpRequest{
 		method: http.MethodHead, url: fileURL, header: header,
 		stallTimeout: f.pool.options.StallTimeout, requiresTLS: f.RequiresTLS,
 	}
 	response, err := f.pool.client.sendRequest(ctx, request)
-	if errors.Is(err, errForbidden) {
+	status, isStatus := errors.AsType[*statusError](err)
+	lacksMethod := isStatus &&
+		(status.statusCode == http.StatusMethodNotAllowed || status.statusCode == http.StatusNotImplemented)
+	if lacksMethod && !needsAnswer {
+		return nil
+	}
+	if lacksMethod || errors.Is(err, errForbidden) {
 		// The presigned URL to which a mirror redirects permits only GET.
 		request.method = http.MethodGet
 		request.header.Set("Range", "bytes=0-0")
 		response, err = f.pool.client.sendRequest(ctx, request)
-	}
-	if status, isStatus := errors.AsType[*statusError](err); isStatus &&
-		(status.statusCode == http.StatusMethodNotAllowed || status.statusCode == http.StatusNotImplemented) {
-		return nil
 	}
 	if err != nil {
 		return err

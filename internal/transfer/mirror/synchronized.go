@@ -198,7 +198,7 @@ func (l *LastResort) probeOnce(target *server, probe func() error) error {
 func (f *fetch) probeDistinctURL(ctx context.Context, target *server) error {
 	return f.tryPaths(func(path string) error {
 		probeURL := formatDistinctURL(target.formatURL(path), rand.Uint64())
-		return f.probeURL(ctx, probeURL, http.Header{"Cache-Control": {"no-cache, no-store"}})
+		return f.probeURL(ctx, probeURL, http.Header{"Cache-Control": {"no-cache, no-store"}}, true)
 	})
 }
 
