@@ -40,3 +40,22 @@ Omitted files are requested again with a backoff up to an hour, so that a partia
 |---|---|---|
 | 5% of 300 packages get one 503 | A third of them after 45 s | Complete with 314 requests, in under 4 s |
 | Each response ends after 1 of 2.5 MB | Never | 3 requests |
+
+## Cost
+
+One run of each program, with packages of 2 kB, on a shared machine with a load near 100. The wall times vary more
+than the programs differ. Each later release changes 2% of the packages.
+
+| Packages | Step | 0.3.0: wall, processor | Now: wall, processor |
+|---|---|---|---|
+| 2,000 | First copy | 26.6 s, 11.4 s | 22.3 s, 15.8 s |
+| 2,000 | Second release | 8.8 s, 1.6 s | 4.9 s, 2.1 s |
+| 2,000 | Third release | 1.5 s, 1.0 s | 1.6 s, 1.2 s |
+| 20,000 | First copy | 167 s, 71 s | 156 s, 81 s |
+| 20,000 | Second release | 15.0 s, 15.1 s | 24.1 s, 15.4 s |
+| 20,000 | Third release | 7.1 s, 12.5 s | 6.6 s, 9.1 s |
+
+## Open: the ARM64 and RISC-V filters of xz
+
+Neither xz library of the project has these filters, and the one with filters has no way to add one. A fix needs an own
+reader of the xz container, which was not attempted. `publish/index-with-arm64-filter-is-published.py` shows the refusal.
