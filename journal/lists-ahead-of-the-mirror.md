@@ -50,19 +50,19 @@ restored without its store. Their scripts have the variant `--without-replicas`.
 
 ## Cost
 
-Seconds for `apt-get update` on loopback, as the fastest of three, in two alternating runs. The host was overloaded, so differences below 0.1 s are noise,
-and so is apt 2.6 with 30 suites, which took 3.5 to 7.4 s with either binary.
+Seconds for `apt-get update` on loopback, as the fastest of three, in two alternating runs. The host was overloaded, so the figures are rough.
+In the last run, apt's own verification was several times slower too: apt 2.6 with 30 suites took 3.5 to 7.4 s with either binary, and then 16 to 20 s.
 
 | apt | Suites | Update | 0.3.0 | Now |
 |---|---|---|---|---|
-| 2.6 | 3 | no change | 0.68, 0.74 | 0.78 |
-| 2.6 | 3 | goes ahead | 0.69, 0.86 | 1.01 |
-| 2.6 | 3 | stays ahead | 0.74, 0.84 | 0.77 |
-| 3 | 3 | no change | 0.15, 0.19 | 0.20 |
-| 3 | 3 | goes ahead | 0.18, 0.21 | 0.24 |
-| 3 | 3 | stays ahead | 0.19, 0.19 | 0.24 |
-| 3 | 30 | no change | 0.34, 0.52 | 0.58 |
-| 3 | 30 | goes ahead | 0.58, 0.68 | 0.76 |
-| 3 | 30 | stays ahead | 0.50, 0.59 | 0.66 |
+| 2.6 | 3 | no change | 0.68, 0.74 | 0.78, 2.05 |
+| 2.6 | 3 | goes ahead | 0.69, 0.86 | 1.01, 3.30 |
+| 2.6 | 3 | stays ahead | 0.74, 0.84 | 0.77, 1.86 |
+| 3 | 3 | no change | 0.15, 0.19 | 0.20, 0.42 |
+| 3 | 3 | goes ahead | 0.18, 0.21 | 0.24, 0.63 |
+| 3 | 3 | stays ahead | 0.19, 0.19 | 0.24, 0.56 |
+| 3 | 30 | no change | 0.34, 0.52 | 0.58, 1.16 |
+| 3 | 30 | goes ahead | 0.58, 0.68 | 0.76, 1.74 |
+| 3 | 30 | stays ahead | 0.50, 0.59 | 0.66, 1.27 |
 
 An update that finds lists ahead asks one server for its signed state, and waits up to 4 s if none answers.

@@ -69,8 +69,8 @@ func (s System) formatSettings(programPath string, archives []Settings) (string,
 	formatHook := func(name string) string {
 		return fmt.Sprintf("[ ! -x '%[1]s' ] || '%[1]s'", s.resolvePath(launcherDirectory, name))
 	}
-	addSetting("APT::Update::Pre-Invoke::", formatHook(updateHookName)+" before")
-	addSetting("APT::Update::Post-Invoke::", formatHook(updateHookName)+" after")
+	addSetting("APT::Update::Pre-Invoke::", formatHook(updateHookName)+" before $PPID")
+	addSetting("APT::Update::Post-Invoke::", formatHook(updateHookName)+" after $PPID")
 	addSetting("DPkg::Pre-Install-Pkgs::", fmt.Sprintf(installHookFormat, hookFirstWord,
 		s.resolvePath(launcherDirectory, installHookName)))
 	addSetting("APT::Update::Post-Invoke::", formatHook(pinHookName)+" update")
