@@ -119,7 +119,8 @@ func (i *installation) hasPlainSpace(d *download, requiredSpace int64) bool {
 func (i *installation) estimateSpace(stateDirectory string) int64 {
 	getDownloadSize := func(requested requestedPackage) int64 { return requested.Size }
 	downloadSize := sumPackageSizes(i.listPackages(), getDownloadSize)
-	if space, err := durable.ReadSpace(stateDirectory); err == nil && space.FreeBytes >= maxCompressionRatio*downloadSize {
+	space, err := durable.ReadSpace(stateDirectory)
+	if err == nil && space.FreeBytes >= maxCompressionRatio*downloadSize {
 		return aptprotocol.EstimateInstallationSpace(downloadSize, 0)
 	}
 	installedSizes := i.readInstalledSizes()

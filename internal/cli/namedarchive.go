@@ -248,7 +248,8 @@ func findStateDirectory(ctx context.Context, system aptconfig.System) (string, e
 	}
 	root, rootErr := filepath.EvalSymlinks(system.Root)
 	if target, err := filepath.EvalSymlinks(directory); rootErr == nil && err == nil && !isBelow(root, target) {
-		return "", fmt.Errorf("%s leads to %s, outside of %s: run the command inside that root", directory, target, root)
+		return "", fmt.Errorf("%s leads to %s, outside of %s: run the command inside that root",
+			directory, target, root)
 	}
 	return directory, nil
 }

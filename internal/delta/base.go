@@ -7,7 +7,6 @@ import (
 	"os"
 	"sort"
 	"strings"
-	"syscall"
 )
 
 const (
@@ -40,55 +39,6 @@ func (f openedFile) close() {
 	if f.descriptor != nil {
 		f.descriptor.Close()
 	}
-}
-
-type installedBase struct {
-	root *os.Root
-	// err tells why root is nil.
-	err error
-}
-
-// NewInstalledBase returns the files that dpkg has installed below rootDirectory. It reads only regular files within
-// that directory.
-func NewInstalledBase(rootDirectory string) Base {
-	root, err := os.OpenRoot(rootDirectory)
-	return &installedBase{root, err}
-}
-
-func (b *installedBase) Close() error {
-	if b.root == nil {
-		return nil
-	}
-	return b.root.Close()
-}
-
-func (b *installedBase) checkFiles(files []baseFile) error {
-	for _, file := range files {
-		if b.err != nil {
-			return fmt.Errorf("%w: %w", ErrBaseMismatch, b.err)
-		}
-		info, err := b.root.Stat(file.path)
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrBaseMismatch, err)
-		}
-		if !info.Mode().IsRegular() || info.Size() != file.Size {
-			return fmt.Errorf("%w: %s is not a regular file of %d bytes", ErrBaseMismatch, file.path, file.Size)
-		}
-	}
-	return nil
-}
-
-func (b *installedBase) prepareFiles(_ context.Context, files []baseFile) error {
-	return b.checkFiles(files)
-}
-
-func (b *installedBase) openFile(file baseFile) (openedFile, error) {
-	// O_NONBLOCK matters if a FIFO has replaced the file since it was checked.
-	descriptor, err := b.root.OpenFile(file.path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return openedFile{}, fmt.Errorf("%w: %w", ErrBaseMismatch, err)
-	}
-	return openedFile{SectionReader: io.NewSectionReader(descriptor, 0, file.Size), descriptor: descriptor}, nil
 }
 
 func padToRecord(size int64) int64 { return (size + tarRecordSize - 1) &^ (tarRecordSize - 1) }
