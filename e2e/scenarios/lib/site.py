@@ -85,6 +85,10 @@ class Machine:
         self.require_success(f"pkgswarm apt enable --gateway {peer.http_address} --archive-url {archive_url or self.site.mirror.url}")
         return self
 
+    def remove_gateway_key(self) -> None:
+        """Makes an apt without a state directory accept any gateway, as before its first contact."""
+        self.require_success("""sed -i 's/"gateway_key":"[^"]*",//' /etc/apt/pkgswarm-methods/apt-overrides.json""")
+
     def use_tls_source(self, mirror: TlsMirror, source_uri: str) -> None:
         shutil.copy(mirror.certificate_path, self.root / "etc/apt/certificate.pem")
         self.write_file("etc/apt/apt.conf.d/20certificate", 'Acquire::https::CaInfo "/etc/apt/certificate.pem";\n')

@@ -45,7 +45,7 @@ def check_promise():
             machine, peer = site.create_swarm_machine(release)
             # A peer would store the published files, and then deliver those whatever the method accepts.
             machine.write_file("etc/apt/apt.conf.d/99gateway", f'Acquire::pkgswarm {{ Gateway "127.0.0.1:{gateway.server_port}"; State-Directory "/none"; }};')
-            machine.require_success("""sed -i 's/"gateway_key":"[^"]*",//' /etc/apt/pkgswarm-methods/apt-overrides.json""")  # The recorder has no key.
+            machine.remove_gateway_key()  # The recorder has no key.
             cases = [(script, False) for script in ([] if IS_CONTROL else SCRIPTS)] + [("apt-get -y upgrade", True)]
             for script, expects_plain in cases:
                 targets.clear()

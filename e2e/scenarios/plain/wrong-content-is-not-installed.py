@@ -55,6 +55,7 @@ def check_promise():
             options = ""
             if forges_peer:
                 gateway = Mirror(intercept=answer_with_wrong_package, host="127.0.0.1")
+                machine.remove_gateway_key()
                 options = f"-o Acquire::pkgswarm::Gateway=127.0.0.1:{gateway.server_port} -o Acquire::pkgswarm::State-Directory=/nonexistent"
             result = machine.run_script(f"apt-get -y {options} upgrade")
             expected_form, forms = "plain" if IS_CONTROL else "published", site.describe_forms(machine)
