@@ -63,7 +63,7 @@ find_alternates() {
 	public_uri=$source_uri authority=${source_uri#*//} authority=${authority%%/*}
 	[ "$authority" = "${authority#*@}" ] || public_uri=$source_scheme://${source_uri#*@}
 	for record_path in '@AHEAD_PREFIX@'*; do
-		[ -z "$alternates" ] && [ -f "$record_path" ] && [ ! -L "$record_path" ] || continue
+		{ [ -z "$alternates" ] && is_regular_file "$record_path"; } || continue
 		recorded_uri=''
 		while read -r key value; do
 			[ "$key" != source ] || recorded_uri=$value
