@@ -58,7 +58,10 @@ print_limit_error() { printf '%s\n' "$limit_error" >&2; }
 # line, which apt does not pass to an update's hooks.
 apt_id=''
 run_apt_config() {
-	[ -n "$apt_id" ] && [ -r "/proc/$apt_id/cmdline" ] || { apt-config "$@"; return; }
+	if [ -z "$apt_id" ] || [ ! -r "/proc/$apt_id/cmdline" ]; then
+		apt-config "$@"
+		return
+	fi
 	sed -znE '1{\,(^|/)apt(-get)?$,!q}; /^(-[oc]|--option|--config-file)$/{N;p;d}; /^(-[oc].|--(option|config-file)=)/p' \
 		"/proc/$apt_id/cmdline" | xargs -0 apt-config "$@"
 }
