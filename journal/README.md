@@ -9,6 +9,7 @@ Codes such as B9 or R8, here and in the names of the recorder's rules, numbered 
 
 [bugs/](bugs/) has one file for each bug found since 0.2.0: its finder, symptom, cause, fix and test.
 [weakened-apt-tests](weakened-apt-tests.md) and [weakened-transfer-tests](bugs/weakened-transfer-tests.md) list the tests that were restored.
+[replaced-tests-after-0.3.0/](replaced-tests-after-0.3.0/) lists every test that changed after that release.
 [test-gaps](test-gaps.md) covers what CI only samples, and [contradictions](contradictions.md) the conflicts between documents.
 
 ## Scheduling
@@ -50,6 +51,8 @@ Codes such as B9 or R8, here and in the names of the recorder's rules, numbered 
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [strict-plain-form](strict-plain-form.md) | Which packages have a plain form | |
+| [late-delta-lookup](late-delta-lookup.md) | One lookup for late deltas | |
 | [late-deltas](late-deltas.md) | Publishing deltas after their generation, without a head | |
 | [direct-and-sibling-deltas](direct-and-sibling-deltas.md) | Deltas for lagging machines, and between packages | |
 | [delta-patch](delta-patch.md) | Coding a package's content as a difference | |
@@ -65,6 +68,11 @@ Codes such as B9 or R8, here and in the names of the recorder's rules, numbered 
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [gateway-authentication](gateway-authentication.md) | Authenticating the gateway | |
+| [verified-release-files](verified-release-files.md) | Verifying the peer's release file | |
+| [shared-confirmation](shared-confirmation.md) | Confirming the state before a file is delivered or denied | |
+| [withdrawn-candidates](withdrawn-candidates.md) | Keeping a package whose upgrade is withdrawn | |
+| [plain-package-location](plain-package-location.md) | Where a plain package lies | |
 | [apt-fallback-by-redirect](apt-fallback-by-redirect.md) | apt performs the fallback to servers | |
 | [lists-ahead-of-the-mirror](lists-ahead-of-the-mirror.md) | Which release file apt gets | |
 | [one-withdrawal-check](one-withdrawal-check.md) | One check for every delivery path | |
@@ -113,6 +121,10 @@ Codes such as B9 or R8, here and in the names of the recorder's rules, numbered 
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [checked-copies](checked-copies.md) | Counting only checked copies | |
+| [server-progress](server-progress.md) | One definition of progress between servers | |
+| [following-an-upstream](following-an-upstream.md) | `serve` treats no absence as final | |
+| [unverifiable-claims](unverifiable-claims.md) | Claims that the receiver cannot verify | |
 | [several-archives](several-archives.md) | One peer for each archive, behind one apt method | |
 | [upstream](upstream.md) | `serve` and `join`: following an archive that somebody else owns | |
 | [swarm-account](swarm-account.md) | Counting each peer's figures once, and limiting false ones | |
