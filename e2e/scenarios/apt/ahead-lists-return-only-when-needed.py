@@ -7,6 +7,7 @@ The candidate stays if the peer stores the upgrade (--stored), is on hold (--hel
 (--replay), has one with a false signature (--forged) or is down (--offline). The control's origin keeps running.
 """
 # variants: --stored --held --replay --forged --offline
+# slow
 from lib import IS_CONTROL
 
 import shutil

@@ -50,8 +50,7 @@ func (e effects) FetchFromServer(request *scheduler.ServerRequest) {
 func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerRequest, err error) {
 	e.stats.ServerTransferCount--
 	d.serverErr = err
-	hasClient := slices.ContainsFunc(d.waiters, func(w *waiter) bool { return w.demand.Client != 0 })
-	hasExcludedServer := errors.Is(err, mirror.ErrTLSRequired) && (hasClient || !e.config.LimitsOriginSession)
+	hasExcludedServer := errors.Is(err, mirror.ErrTLSRequired) && e.scheduler.MayUseOriginSession(request)
 	if hasExcludedServer && request.FromOrigin {
 		e.scheduler.RequireOriginSession(request)
 	}

@@ -16,6 +16,13 @@ const (
 	maxIndexUpdateSize = 256 << 10
 )
 
+// MayUseOriginSession reports, before the result of request, whether a session could replace the servers without https.
+// With [Config.LimitsOriginSession], that needs a waiting client, and a blob that the mirrors lack.
+func (s *Scheduler) MayUseOriginSession(request *ServerRequest) bool {
+	d := request.download
+	return !s.LimitsOriginSession || d.hasClient() && (!request.FromOrigin || d.servers.isMissingAtMirrors)
+}
+
 // RequireOriginSession reports, before the result of request, that its download must not use the origin's HTTP
 // interface. The encrypted session replaces it, even on a passive node.
 func (s *Scheduler) RequireOriginSession(request *ServerRequest) {
