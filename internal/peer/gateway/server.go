@@ -10,7 +10,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -55,7 +54,7 @@ type Config struct {
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
 
-	// connectionLimit, unless zero, replaces the result of computeConnectionLimit.
+	// connectionLimit, unless zero, replaces the result of [transport.ComputeConnectionLimit].
 	connectionLimit int
 }
 
@@ -83,7 +82,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if config.Admin == nil {
 		config.Admin = http.NotFoundHandler()
 	}
-	connectionLimit := cmp.Or(config.connectionLimit, computeConnectionLimit())
+	connectionLimit := cmp.Or(config.connectionLimit, transport.ComputeConnectionLimit(maxConnectionCount))
 	g := &gateway{
 		Config:           config,
 		connectionSlots:  transport.NewEvictingLimiter(connectionLimit, connectionLimit, minBlockedTime),
@@ -104,15 +103,6 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		server,
 		&clientListener{Listener: listener, ctx: ctx, gateway: g, refusalLog: rate.Sometimes{Interval: time.Minute}},
 	)
-}
-
-// computeConnectionLimit leaves three quarters of the process's file descriptors to files and sessions.
-func computeConnectionLimit() int {
-	var fileLimit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) != nil {
-		return maxConnectionCount
-	}
-	return int(min(fileLimit.Cur/4, maxConnectionCount))
 }
 
 // clientListener applies the allow list and the connection limit.

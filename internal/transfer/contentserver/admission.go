@@ -42,8 +42,11 @@ type admittedConnection struct {
 }
 
 func newConnectionTable(proxies trustedProxies) *connectionTable {
+	totalLimit := transport.ComputeConnectionLimit(maxConnectionCount)
+	// Under a low limit of open files, one address still cannot occupy every connection.
+	sourceLimit := min(maxConnectionsPerSource, totalLimit/2)
 	return &connectionTable{
-		limiter: transport.NewEvictingLimiter(maxConnectionCount, maxConnectionsPerSource, minConnectionIdleTime),
+		limiter: transport.NewEvictingLimiter(totalLimit, sourceLimit, minConnectionIdleTime),
 		proxies: proxies,
 	}
 }

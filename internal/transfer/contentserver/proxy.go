@@ -20,11 +20,19 @@ func (p trustedProxies) containsAddress(address netip.Addr) bool {
 func (p trustedProxies) findClient(request *http.Request) netip.Addr {
 	client := parseSource(request.RemoteAddr)
 	for _, entry := range slices.Backward(strings.Split(strings.Join(request.Header["X-Forwarded-For"], ","), ",")) {
-		address, err := netip.ParseAddr(strings.TrimSpace(entry))
+		address, err := parseForwardedAddress(strings.TrimSpace(entry))
 		if err != nil || !p.containsAddress(client) {
 			break
 		}
 		client = address.Unmap()
 	}
 	return client
+}
+
+// parseForwardedAddress accepts an address with a port too, which Azure Application Gateway writes.
+func parseForwardedAddress(entry string) (netip.Addr, error) {
+	if endpoint, err := netip.ParseAddrPort(entry); err == nil {
+		return endpoint.Addr(), nil
+	}
+	return netip.ParseAddr(entry)
 }
