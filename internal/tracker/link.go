@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/concurrency/backoff"
@@ -29,6 +30,8 @@ const (
 type link struct {
 	stream *trackerwire.Stream
 	done   chan struct{}
+	// peerCount is nil until the other tracker has reported it, which one of 0.3.0 never does.
+	peerCount atomic.Pointer[uint32]
 }
 
 // maintainLinks keeps a link to every tracker in the roster until ctx is canceled. The lower ID dials.
@@ -90,7 +93,7 @@ func (s *server) serveLink(ctx context.Context, conn *transport.Conn) {
 	if !isListed || id == s.identity.ID() {
 		return
 	}
-	current := &link{stream, make(chan struct{})}
+	current := &link{stream: stream, done: make(chan struct{})}
 	defer close(current.done)
 	defer s.newestLinks.CompareAndDelete(id, current)
 	if previous := s.newestLinks.Swap(id, current); previous != nil {
@@ -102,12 +105,14 @@ func (s *server) serveLink(ctx context.Context, conn *transport.Conn) {
 	s.table.AddTracker(id, tracker.Region)
 	defer s.table.RemoveTracker(id)
 	s.logger.Info("linked to tracker", "tracker", tracker.Address)
-	if err := s.receiveUpdates(conn, stream); ctx.Err() == nil {
+	go s.sendPeerCounts(current)
+	if err := s.receiveUpdates(conn, current); ctx.Err() == nil {
 		s.logger.Warn("link to tracker ended", "tracker", tracker.Address, "error", err)
 	}
 }
 
-func (s *server) receiveUpdates(conn *transport.Conn, stream *trackerwire.Stream) error {
+func (s *server) receiveUpdates(conn *transport.Conn, current *link) error {
+	stream := current.stream
 	for {
 		message := &trackerpb.LinkMessage{}
 		if err := stream.Receive(message, maxLinkMessageSize); err != nil {
@@ -118,6 +123,9 @@ func (s *server) receiveUpdates(conn *transport.Conn, stream *trackerwire.Stream
 		}
 		if message.Ping {
 			stream.Send(&trackerpb.LinkMessage{}, acknowledgementDelay)
+		}
+		if message.PeerCount != nil {
+			current.peerCount.Store(message.PeerCount)
 		}
 		update, err := decodeUpdate(message)
 		if err != nil {

@@ -73,6 +73,7 @@ func (s *server) sendWithState(c *client, message *trackerpb.ServerMessage) {
 	}
 	if message != nil {
 		message.PeerCount = uint32(s.clientCount.Load())
+		message.SwarmSize = s.estimateSwarmSize(message.PeerCount)
 		message.StateVersion = state.Version().Encode()
 		if message.Self != nil {
 			message.ProtocolVersion = wire.ProtocolVersion

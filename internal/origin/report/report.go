@@ -134,7 +134,7 @@ func (r *Reporter) HandleReport(ctx context.Context, request Request, _ control.
 }
 
 func (r *Reporter) buildReport(period time.Duration, origin Origin) Report {
-	peers, roster := r.sumPeers(), r.config.States.Roster()
+	peers, roster := r.sumPeersOfOneRound(), r.config.States.Roster()
 	report := Report{
 		Swarm: r.config.Swarm.Name, Since: time.Now().Add(-period).UTC().Truncate(time.Hour),
 		OnlinePeerCount: peers.onlineCount, ReportingPeerCount: int(peers.uploads.CountSamples()),

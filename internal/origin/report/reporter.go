@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -67,6 +68,8 @@ type Reporter struct {
 	sourceSalt uint64
 	suites     mirror.SuiteCache
 	saveLog    rate.Sometimes
+	// lastRoundCounts is nil until every tracker has answered or failed in one round of polls.
+	lastRoundCounts atomic.Pointer[peerCounts]
 
 	// mutex guards the fields below, and the results in each link.
 	mutex sync.Mutex

@@ -197,19 +197,33 @@ func decodeAnswer(answer *trackerpb.UsageAnswer) *pollResult {
 // peerSums combines the last results of all trackers.
 type peerSums struct {
 	// trackers omits those whose first poll has not ended. isComplete is set if there are none.
-	trackers          []Tracker
-	isComplete        bool
+	trackers   []Tracker
+	isComplete bool
+	peerCounts
+	// The round times are those of the results of the trackers that relay reports, or zero without one.
+	// Other trackers are not polled in every round.
+	oldestRoundTime, newestRoundTime time.Time
+}
+
+type peerCounts struct {
 	onlineCount       int
 	peersByGeneration map[uint64]int
 	uploads           usage.Histogram
-	// oldestRoundTime is that of the oldest result of a tracker that relays reports, or zero without one.
-	// Other trackers are not polled in every round.
-	oldestRoundTime time.Time
+}
+
+// sumPeersOfOneRound returns the counts of the last complete round while the results are from several rounds,
+// because those count a peer twice if it has changed its tracker.
+func (r *Reporter) sumPeersOfOneRound() peerSums {
+	sums := r.sumPeers()
+	if counts := r.lastRoundCounts.Load(); counts != nil && sums.oldestRoundTime.Before(sums.newestRoundTime) {
+		sums.peerCounts = *counts
+	}
+	return sums
 }
 
 func (r *Reporter) sumPeers() peerSums {
 	links := r.updateLinks()
-	sums := peerSums{trackers: []Tracker{}, peersByGeneration: map[uint64]int{}}
+	sums := peerSums{trackers: []Tracker{}, peerCounts: peerCounts{peersByGeneration: map[uint64]int{}}}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, link := range links {
@@ -233,6 +247,9 @@ func (r *Reporter) sumPeers() peerSums {
 		if result.relaysReports && (sums.oldestRoundTime.IsZero() || result.roundTime.Before(sums.oldestRoundTime)) {
 			sums.oldestRoundTime = result.roundTime
 		}
+		if result.relaysReports && result.roundTime.After(sums.newestRoundTime) {
+			sums.newestRoundTime = result.roundTime
+		}
 	}
 	sums.isComplete = len(sums.trackers) == len(links)
 	return sums
@@ -253,7 +270,10 @@ func (s peerSums) countPeersAt(generation uint64) (peerCount int) {
 func (r *Reporter) recordPeers(roundTime time.Time) {
 	sums, now := r.sumPeers(), time.Now()
 	hasEarlierResult := !sums.oldestRoundTime.IsZero() && sums.oldestRoundTime.Before(roundTime)
-	if !sums.isComplete || hasEarlierResult || sums.onlineCount == 0 {
+	if !sums.isComplete || hasEarlierResult {
+		return
+	}
+	if r.lastRoundCounts.Store(&sums.peerCounts); sums.onlineCount == 0 {
 		return
 	}
 	r.config.Account.RecordOnlinePeers(now, sums.onlineCount, sums.uploads)

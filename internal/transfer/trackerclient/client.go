@@ -132,6 +132,8 @@ type Client struct {
 	connectTargets    []uint64
 	// trackerPeerCount is the last peer count that a tracker has reported.
 	trackerPeerCount int
+	// reportedSwarmSize accompanied that count. It is zero if the tracker runs 0.3.0.
+	reportedSwarmSize int
 	// isDisconnected is set from OnDisconnect until the next OnConnect.
 	isDisconnected bool
 	// failureCount counts the rounds of dials that failed or exceeded disconnectTimeout.
@@ -202,7 +204,7 @@ func (c *Client) Status() Status {
 func (c *Client) SwarmSize() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.trackerPeerCount * len(c.trackers)
+	return cmp.Or(c.reportedSwarmSize, c.trackerPeerCount*len(c.trackers))
 }
 
 // Announce sends announce, or drops it while no connection is established.

@@ -217,10 +217,11 @@ func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessag
 	if message.PeerCount > 0 {
 		c.mutex.Lock()
 		c.trackerPeerCount = min(int(message.PeerCount), maxTrackerPeerCount)
+		c.reportedSwarmSize = int(min(message.SwarmSize, maxTrackerPeerCount*uint32(len(c.trackers))))
 		c.mutex.Unlock()
+		c.config.OnReply(discovery.Reply{SwarmSize: c.SwarmSize()})
 	}
 	if len(message.State) > 0 {
-		c.config.OnReply(discovery.Reply{SwarmSize: c.SwarmSize()})
 		c.config.OnState(message.State)
 	}
 	c.sendMissingStates(conn, message)

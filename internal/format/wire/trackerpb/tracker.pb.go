@@ -728,6 +728,8 @@ type ServerMessage struct {
 	Pong       bool     `protobuf:"varint,7,opt,name=pong,proto3" json:"pong,omitempty"`
 	// The number of the tracker's peers. It accompanies the first message, each state and each pong.
 	PeerCount uint32 `protobuf:"varint,8,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
+	// The number of the peers of this tracker and of those linked to it. It accompanies peer_count.
+	SwarmSize uint32 `protobuf:"varint,10,opt,name=swarm_size,json=swarmSize,proto3" json:"swarm_size,omitempty"`
 	// The tracker has dropped background requests. The peer sends none for this time, and then repeats them.
 	RetryAfterMilliseconds uint32 `protobuf:"varint,9,opt,name=retry_after_milliseconds,json=retryAfterMilliseconds,proto3" json:"retry_after_milliseconds,omitempty"`
 	// The version of the tracker's signed state. It accompanies peer_count.
@@ -831,6 +833,13 @@ func (x *ServerMessage) GetPeerCount() uint32 {
 	return 0
 }
 
+func (x *ServerMessage) GetSwarmSize() uint32 {
+	if x != nil {
+		return x.SwarmSize
+	}
+	return 0
+}
+
 func (x *ServerMessage) GetRetryAfterMilliseconds() uint32 {
 	if x != nil {
 		return x.RetryAfterMilliseconds
@@ -906,7 +915,9 @@ type LinkMessage struct {
 	// The sender's change of the budget for supplementary leases, which all trackers share.
 	SupplementBytes int64 `protobuf:"zigzag64,9,opt,name=supplement_bytes,json=supplementBytes,proto3" json:"supplement_bytes,omitempty"`
 	// The bytes that the sender has granted from the mirrors' signed rates.
-	SpareBytes    uint64 `protobuf:"varint,15,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
+	SpareBytes uint64 `protobuf:"varint,15,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
+	// The number of the sender's peers. It is sent within a second after the link's start and after a change.
+	PeerCount     *uint32 `protobuf:"varint,16,opt,name=peer_count,json=peerCount,proto3,oneof" json:"peer_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1007,6 +1018,13 @@ func (x *LinkMessage) GetSupplementBytes() int64 {
 func (x *LinkMessage) GetSpareBytes() uint64 {
 	if x != nil {
 		return x.SpareBytes
+	}
+	return 0
+}
+
+func (x *LinkMessage) GetPeerCount() uint32 {
+	if x != nil && x.PeerCount != nil {
+		return *x.PeerCount
 	}
 	return 0
 }
@@ -1920,7 +1938,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x11downloader_counts\x18\x03 \x03(\rR\x10downloaderCounts\x12\x1f\n" +
 	"\vlease_bytes\x18\x04 \x03(\x04R\n" +
 	"leaseBytes\x12%\n" +
-	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\x95\x05\n" +
+	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\xb4\x05\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\fR\x04self\x12\x1a\n" +
@@ -1931,7 +1949,10 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"refillKeys\x12\x12\n" +
 	"\x04pong\x18\a \x01(\bR\x04pong\x12\x1d\n" +
 	"\n" +
-	"peer_count\x18\b \x01(\rR\tpeerCount\x128\n" +
+	"peer_count\x18\b \x01(\rR\tpeerCount\x12\x1d\n" +
+	"\n" +
+	"swarm_size\x18\n" +
+	" \x01(\rR\tswarmSize\x128\n" +
 	"\x18retry_after_milliseconds\x18\t \x01(\rR\x16retryAfterMilliseconds\x12#\n" +
 	"\rstate_version\x18\x0f \x01(\fR\fstateVersion\x12\x1b\n" +
 	"\thead_hash\x18\x10 \x01(\fR\bheadHash\x12\"\n" +
@@ -1941,7 +1962,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x1e \x01(\rR\x0fprotocolVersion\x12=\n" +
 	"\vlate_deltas\x18( \x01(\v2\x1c.pkgswarm.tracker.LateDeltasR\n" +
 	"lateDeltas\x12C\n" +
-	"\rusage_receipt\x18) \x01(\v2\x1e.pkgswarm.tracker.UsageReceiptR\fusageReceipt\"\xc8\x03\n" +
+	"\rusage_receipt\x18) \x01(\v2\x1e.pkgswarm.tracker.UsageReceiptR\fusageReceipt\"\xfb\x03\n" +
 	"\vLinkMessage\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12C\n" +
 	"\vdescription\x18\x02 \x01(\v2!.pkgswarm.tracker.PeerDescriptionR\vdescription\x12?\n" +
@@ -1953,7 +1974,10 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x04ping\x18\b \x01(\bR\x04ping\x12)\n" +
 	"\x10supplement_bytes\x18\t \x01(\x12R\x0fsupplementBytes\x12\x1f\n" +
 	"\vspare_bytes\x18\x0f \x01(\x04R\n" +
-	"spareBytesJ\x04\b\n" +
+	"spareBytes\x12\"\n" +
+	"\n" +
+	"peer_count\x18\x10 \x01(\rH\x00R\tpeerCount\x88\x01\x01B\r\n" +
+	"\v_peer_countJ\x04\b\n" +
 	"\x10\v\"\xd6\x01\n" +
 	"\x0fPeerDescription\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x1c\n" +
@@ -2117,6 +2141,7 @@ func file_trackerpb_tracker_proto_init() {
 	if File_trackerpb_tracker_proto != nil {
 		return
 	}
+	file_trackerpb_tracker_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
