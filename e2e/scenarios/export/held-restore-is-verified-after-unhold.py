@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""An export that is ahead of a held peer keeps its generation. "verify" refuses it until the hold ends.
+"""An export that is ahead of a held peer keeps its generation. "verify" removes its corrupt files.
 
 Trigger: the state directory is replaced with a backup that was made on hold. A bit flips in an exported retired package
 that the origin no longer retains. With --hash-list it flips in a piece hash list, and with --state in .pkgswarm/state.
-Expected: "verify" fails and names "unhold". After that command, the export lacks the corrupt bytes. It always has the newest package.
+Expected: "verify" fails and names "unhold". Before and after that command, the export lacks the corrupt bytes and has every intact package.
 The control flips the bit in a retired package that the origin retains.
 """
 # variants: --hash-list --state
@@ -55,16 +55,20 @@ def check_promise():
         corrupt_content = bytearray(corrupt_path.read_bytes())
         corrupt_content[-1] ^= 1
         corrupt_path.write_bytes(corrupt_content)
+        intact_paths = set(replica.export_directory.glob("pool/*")) - {corrupt_path}
         replica.spawn_process()
         wait_until(lambda: "is checking" not in replica.get_status().get("replica_error", ""), "first refresh")
         result = replica.try_command("verify")
         is_refused = result.returncode == 1 and "unhold" in result.stderr and (replica.export_directory / live_path).exists()
+        is_corrupt_on_hold = read_if_present(corrupt_path) == corrupt_content
+        lost_names = sorted(path.name for path in intact_paths if not path.exists())
         replica.run_command("unhold")
         replica.wait_for_export(cluster.compute_generation(5))
         is_corrupt = read_if_present(corrupt_path) == corrupt_content
         has_newest_package = (replica.export_directory / live_path).exists()
-        return is_refused and has_newest_package and not is_corrupt, (
-            f"verify: {result.stderr.strip()}; exported after unhold: corrupt file {is_corrupt}, newest package {has_newest_package}")
+        return is_refused and has_newest_package and not (is_corrupt_on_hold or lost_names or is_corrupt), (
+            f"verify: {result.stderr.strip()}; on hold: corrupt file {is_corrupt_on_hold}, lost packages {lost_names}; "
+            f"exported after unhold: corrupt file {is_corrupt}, newest package {has_newest_package}")
 
 
 run_check(check_promise)

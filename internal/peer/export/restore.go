@@ -78,17 +78,8 @@ func (e *Exporter) removeCorruptSources(sources []store.LinkSource) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, source := range sources {
-		if e.blobs.IsComplete(source.Blob.SHA256) {
-			continue
-		}
-		relativePath := source.Path[len(e.directory)+1:]
-		if actualHash := hashFileOnDisk(source.Path); actualHash == source.Blob.SHA256 ||
-			actualHash == (index.Hash{}) || isInMount(e.directory, relativePath) {
-			continue
-		} else if e.isOwnLink(relativePath) {
-			_ = os.Remove(source.Path)
-		} else {
-			_ = e.preserveFile(e.directory, relativePath, os.Rename)
+		if !e.blobs.IsComplete(source.Blob.SHA256) {
+			_, _ = e.removeIfCorrupt(source.Path[len(e.directory)+1:], source.Blob.SHA256)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package generation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -115,6 +116,10 @@ func (s *Switcher) exportStoredFiles(ctx context.Context) error {
 // VerifyExport returns the number of stored files that are missing or wrong in the export, and starts their repair.
 // The files that an incomplete export lacks are in pendingCount instead, because a refresh may not have added them yet.
 func (s *Switcher) VerifyExport(ctx context.Context) (damagedCount, pendingCount int, err error) {
+	if heldHead := s.config.Local.State().HeldHead; heldHead != nil &&
+		heldHead.Generation <= s.config.Catalog.Generation() && s.isExportAhead() {
+		return 0, 0, s.verifyExportAheadOfHold(ctx)
+	}
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	s.detectDeletedExport()
@@ -138,6 +143,43 @@ func (s *Switcher) VerifyExport(ctx context.Context) (damagedCount, pendingCount
 	}
 	s.RequestRefresh() // The refresh also restores index objects, and deletes foreign files.
 	return damagedCount, pendingCount, err
+}
+
+// verifyExportAheadOfHold removes the corrupt files of an export that shows a later generation than the held one.
+// It always returns an error, because the peer can neither find nor add that export's missing files.
+func (s *Switcher) verifyExportAheadOfHold(ctx context.Context) error {
+	exportedGeneration := s.readExportedGeneration()
+	var generation *catalog.Reader
+	outcome := "cannot check the packages without its index"
+	if incoming := s.stageExportedGeneration(ctx, exportedGeneration); incoming != nil {
+		defer incoming.Abort() // Until then, the catalog's write lock excludes a switch.
+		generation, outcome = &incoming.Reader, "cannot restore any"
+	}
+	removedCount, err := s.config.Exporter.RemoveCorruptFiles(ctx, s.config.Swarm, generation)
+	if err != nil {
+		return fmt.Errorf("remove the corrupt files of the export: %w", err)
+	}
+	return fmt.Errorf("the export shows generation %d, which is later than the held one: removed %d corrupt files, "+
+		"and %s; run 'pkgswarm unhold'", exportedGeneration, removedCount, outcome)
+}
+
+// stageExportedGeneration returns nil if the signed head or the index of exportedGeneration is unavailable.
+func (s *Switcher) stageExportedGeneration(ctx context.Context, exportedGeneration uint64) *catalog.Incoming {
+	state := cmp.Or(s.readExportedState(), s.config.States.State())
+	if state.Version().Generation != exportedGeneration {
+		return nil
+	}
+	incoming, err := s.config.Catalog.CatchUp(ctx, state.Head.Head, s.usesSection, s.config.Exporter.OpenObject)
+	if err != nil {
+		return nil
+	}
+	if incoming.AddRetiredEntries(ctx, s.config.Exporter.OpenObject, func(entry index.Entry) bool {
+		return debian.IsImmutablePath(entry.Path)
+	}) != nil {
+		incoming.Abort()
+		return nil
+	}
+	return incoming
 }
 
 // restoreObject links an index object that the store lacks from the export, which may be ahead of the catalog.
