@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/dirscan"
 )
@@ -98,6 +99,14 @@ type Archive struct {
 	Releases map[string]*debian.Release
 	// MissingForms lists the listed paths that are absent, and for which apt takes another compression.
 	MissingForms []string
+	// Listings maps the uncompressed path of each Packages file to its packages.
+	Listings map[string]Listing
+}
+
+// Listing holds the packages of the Packages file whose uncompressed content has IndexHash.
+type Listing struct {
+	IndexHash index.Hash
+	Packages  []deltapath.ShortHash
 }
 
 // reader holds the state of one [Read].
@@ -113,6 +122,7 @@ type reader struct {
 	// impliedFiles holds the files that are not on disk.
 	impliedFiles map[string]*File
 	missingForms []string
+	listings     map[string]Listing
 	// poolReferences is parallel to files. It is checked once every file is hashed.
 	poolReferences []poolReference
 }
@@ -127,7 +137,7 @@ func Read(ctx context.Context, directory string, options Options) (*Archive, err
 	if len(scanned.Files) == 0 {
 		return nil, fmt.Errorf("directory %s contains no files", directory)
 	}
-	r := &reader{Options: options, tree: scanned, impliedFiles: map[string]*File{}}
+	r := &reader{Options: options, tree: scanned, impliedFiles: map[string]*File{}, listings: map[string]Listing{}}
 	r.files = make([]File, len(scanned.Files), len(scanned.Files)+spareFileCapacity)
 	r.poolReferences = make([]poolReference, len(scanned.Files))
 	if err := r.readFiles(ctx); err != nil {
@@ -144,7 +154,7 @@ func Read(ctx context.Context, directory string, options Options) (*Archive, err
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return &Archive{Files: r.files, Releases: r.releases, MissingForms: r.missingForms}, nil
+	return &Archive{Files: r.files, Releases: r.releases, MissingForms: r.missingForms, Listings: r.listings}, nil
 }
 
 // readFiles processes the indexes while it imports the other files.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/archiveaccess"
 	"pkgswarm/internal/origin/dirscan"
@@ -34,19 +35,20 @@ func (r *reader) readPoolIndex(ctx context.Context, source dirscan.File, uncompr
 		if content, found := r.Contents.Open(uncompressed.SHA256); found {
 			defer content.Close()
 			content := archiveaccess.NewReader(ctx, content)
-			if err := r.checkPoolFiles(ctx, content, source.Path); err != nil {
+			if err := r.checkPoolFiles(ctx, content, source.Path, uncompressed); err != nil {
 				return fmt.Errorf("%s: %w", source.Path, err)
 			}
 			return nil
 		}
 	}
 	return r.readDecompressed(ctx, source, func(content io.Reader) error {
-		return r.checkPoolFiles(ctx, io.LimitReader(content, uncompressed.Size), source.Path)
+		return r.checkPoolFiles(ctx, io.LimitReader(content, uncompressed.Size), source.Path, uncompressed)
 	})
 }
 
 // checkPoolFiles checks each file in content, except for its SHA-256 hash, and records its section and that hash.
-func (r *reader) checkPoolFiles(ctx context.Context, content io.Reader, listingPath string) error {
+func (r *reader) checkPoolFiles(ctx context.Context, content io.Reader, listingPath string, uncompressed *File) error {
+	listing := Listing{IndexHash: uncompressed.SHA256}
 	hashers, ctx := errgroup.WithContext(ctx)
 	hashers.SetLimit(runtime.GOMAXPROCS(0))
 	var onDefect func(error)
@@ -63,11 +65,17 @@ func (r *reader) checkPoolFiles(ctx context.Context, content io.Reader, listingP
 		if err != nil {
 			return err
 		}
+		listing.Packages = append(listing.Packages, deltapath.Shorten(listed.SHA256))
 		if r.needsOtherHashes(listed) {
 			hashers.Go(func() error { return r.checkOtherHashes(ctx, r.tree.Files[fileIndex], listed) })
 		}
 		return cmp.Or(ctx.Err(), r.addPoolReference(fileIndex, section, poolReference{listed.SHA256, listingPath}))
 	})
+	if path.Base(uncompressed.Path) == "Packages" {
+		r.mutex.Lock()
+		r.listings[uncompressed.Path] = listing
+		r.mutex.Unlock()
+	}
 	return cmp.Or(hashers.Wait(), readErr)
 }
 

@@ -21,6 +21,8 @@ type Set struct {
 	Entries      []index.Entry
 	RemovedPaths []string
 	Summary      Summary
+	// Listings is [archive.Archive.Listings].
+	Listings map[string]archive.Listing
 }
 
 // Summary counts the changes of a generation. Content that several paths share counts once in pieces and bytes.
@@ -56,7 +58,7 @@ func Compute(
 	source *archive.Archive,
 	patches map[string][]index.Patch,
 ) (*Set, error) {
-	changes := &Set{}
+	changes := &Set{Listings: source.Listings}
 	displaced := map[index.Hash]index.Blob{}
 	files := source.Files
 	addNextFile := func(live index.Entry) {

@@ -1,7 +1,7 @@
 // Package deltabuild selects the deltas that a generation should have, and builds them in worker processes.
 //
-// The selection is a function of the catalog, and each result is a file in one directory. A crash therefore loses
-// only the builds in progress.
+// The selection is a function of the catalog and the publish, and each result is a file in one directory. A crash
+// therefore loses only the builds in progress.
 package deltabuild
 
 import (
@@ -48,8 +48,8 @@ type Package struct {
 // Pair names the two files of a delta.
 type Pair struct {
 	Base, Target index.Entry
-	// IsAlternative is set unless Base is the result of [Inventory.SelectBase]. Such a delta only makes some machines'
-	// download smaller still.
+	// IsAlternative is set unless the pair is the first of [Inventory.ListPairs]. Such a delta only makes some
+	// machines' download smaller still.
 	IsAlternative bool
 }
 
@@ -70,6 +70,8 @@ type Inventory struct {
 	Deltas, Pending []index.Entry
 	// ReadEpoch, unless nil, returns the epoch of a package's version, which its file name omits.
 	ReadEpoch func(index.Entry) uint
+	// ListIndexChanges, unless nil, describes the Packages files that the generation changes.
+	ListIndexChanges func() []IndexChange
 
 	// versions groups the packages by name and architecture. Its keys have no version.
 	versions map[fileName][]Package
@@ -200,17 +202,25 @@ func (i *Inventory) SelectBase(target index.Entry) (base index.Entry, isFound bo
 	return base, false
 }
 
-// ListPairs returns the deltas for a new target: first the one from [Inventory.SelectBase], and then the direct ones
-// from the versions before that, which lagging machines have.
+// ListPairs returns the deltas for a new target: first those from the versions that its suites listed before, then the
+// one from [Inventory.SelectBase], and then the direct ones from the versions before that, which lagging machines have.
 func (i *Inventory) ListPairs(target index.Entry) (pairs []Pair) {
 	bases := i.listBases(target)
+	addPair := func(base index.Entry) {
+		if !slices.ContainsFunc(pairs, func(pair Pair) bool { return pair.Base.SHA256 == base.SHA256 }) {
+			pairs = append(pairs, Pair{Base: base, Target: target, IsAlternative: len(pairs) > 0})
+		}
+	}
+	for _, base := range i.listSuiteBases(target, bases) {
+		addPair(base)
+	}
 	bases = slices.CompactFunc(bases, func(a, b rankedBase) bool { return version.Compare(a.version, b.version) == 0 })
 	for baseIndex, base := range bases[:min(len(bases), 1+maxDirectCount)] {
 		isExpired := base.RetiredGeneration != 0 && base.RetiredGeneration < i.MinGeneration
 		if base.rank != bases[0].rank || base.SHA256 == target.SHA256 || baseIndex > 0 && isExpired {
 			break
 		}
-		pairs = append(pairs, Pair{Base: base.Entry, Target: target, IsAlternative: baseIndex > 0})
+		addPair(base.Entry)
 	}
 	return pairs
 }

@@ -11,6 +11,8 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/aptconfig"
@@ -18,13 +20,14 @@ import (
 	"pkgswarm/internal/delta"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/archive"
 	"pkgswarm/internal/origin/changeset"
 	"pkgswarm/internal/origin/deltabuild"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
 )
 
-// Planner connects a [deltabuild.Builder] to the catalog. It has no state of its own.
+// Planner connects a [deltabuild.Builder] to the catalog.
 type Planner struct {
 	Builder *deltabuild.Builder
 	Catalog *catalog.Catalog
@@ -43,6 +46,9 @@ type Planner struct {
 	// FetchHolderCounts estimates how many peers have each key.
 	FetchHolderCounts func(context.Context, []index.BlobKey) map[index.BlobKey]int
 	Logger            *slog.Logger
+
+	// lastListings holds the listings of the last publish, so that the next one need not read the replaced indexes.
+	lastListings atomic.Pointer[map[string]archive.Listing]
 }
 
 // Plan holds the deltas that one change set needs.
@@ -85,6 +91,9 @@ func (p *Planner) StartBuilds(ctx context.Context, changes *changeset.Set) (*Pla
 	if err != nil {
 		return nil, err
 	}
+	if listings := changes.Listings; listings != nil {
+		p.lastListings.Store(&listings)
+	}
 	return &Plan{p, changes, inventory, p.queueDeltas(ctx, inventory), unusablePaths}, nil
 }
 
@@ -96,6 +105,10 @@ func (p *Planner) readInventory(
 	roster := p.ReadRoster()
 	inventory = &deltabuild.Inventory{MinGeneration: p.Catalog.FindLastExpiredGeneration(p.RetainedGenerations-1) + 1}
 	inventory.ReadEpoch = p.Builder.ReadEpoch
+	lastListings := p.lastListings.Load()
+	inventory.ListIndexChanges = sync.OnceValue(func() []deltabuild.IndexChange {
+		return p.listIndexChanges(lastListings, changes.Listings)
+	})
 	isDisplaced := map[string]bool{}
 	for _, removedPath := range changes.RemovedPaths {
 		isDisplaced[removedPath] = true
