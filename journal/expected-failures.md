@@ -51,6 +51,10 @@ Linux limits those errors to a burst of six, so the first end soon stops rediali
 The last run's delay is twice the fault's duration, which suggests the feedback, but it is no collapse. Each run takes 35 s and depends on the host's speed.
 A smaller test could only show that a peer leaves a silent tracker, which is intended.
 
+The model tester `limits` then showed the collapse with 8,000 peers of `pkgswarm-bench tracker` on a quarter of a core: 40 s after one pause of 8 s, 6,135 were connected.
+Up to 4,096 handshakes run at once, outside the tracker's admission, and their clients give up after 5 s. That run is not in CI: it takes 3 minutes
+and two idle cores, and its set-up fails on a slower host.
+
 ## Two tests that timed out once
 
 Both ran with the race detector at the lowest priority, at a load of 200 to 375 on 32 cores.

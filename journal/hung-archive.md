@@ -22,4 +22,4 @@ for it. The lock is not on the archive's root, which operators' scripts may lock
 stalled ones. At 16 unreturned accesses to a directory, or 128 in all, nothing more starts.
 
 **What remains.** A read that the kernel does not interrupt, as on a suspended block device, still keeps the process from exiting. The origin
-has closed its sockets and released its state directory by then. This was not tested.
+should have closed its sockets and released its state directory by then. `publish/origin-stops-despite-uninterruptible-read.py` shows that it does not exit.

@@ -3,11 +3,16 @@
 
 Trigger: the only replica has a 64 MB disk. The trackers crash while a publish of 44 MB copies to the replica, and start again after it has failed.
 The next publishes have 40 MB of other files, which fit beside the live ones.
+With --first-generation, the failed publish is the swarm's first.
 Expected: one of three publishes succeeds. The control omits the failed publish.
 """
+# variants: --first-generation
+# expected-failure --first-generation: 3 publishes failed; the replica stores
+# slow
 from lib import IS_CONTROL
 
 import subprocess
+import sys
 
 from lib.check import run_check, wait_until
 from lib.cluster import start_cluster
@@ -33,8 +38,9 @@ def check_promise():
     with start_cluster(replica_count=1, origin_arguments=["--delta-threads=0"]) as cluster:
         replica, = cluster.replicas
         move_to_small_disk(replica, "64m")
-        publish_version(cluster, 1)
-        wait_for_copies(cluster, 2)
+        if "--first-generation" not in sys.argv:
+            publish_version(cluster, 1)
+            wait_for_copies(cluster, 2)
         if not IS_CONTROL:
             limit_destination_port_rate(replica.address, "24mbit")
             cluster.write_archive([(f"large{index}", "1", 4_000_000) for index in range(11)])

@@ -8,9 +8,11 @@ With --missed, the cache is empty, and the peer was stopped before the withdrawa
 With --hold, apt's lists are later than a new hold.
 With --enabled, `apt enable` has also run inside /target after the withdrawal, and every node is stopped. The hook exists, but looks for
 its copy of the withdrawals below /target/target.
+With --without-proc, /target has no /proc.
 Expected, on apt 2.6 and apt 3: the package is not installed. The control installs into the machine's own root.
 """
-# variants: --enabled --hold --missed
+# variants: --enabled --hold --missed --without-proc
+# expected-failure --without-proc: refused package installed: expected False, actual .*True
 
 from lib import IS_CONTROL
 
@@ -35,6 +37,8 @@ def install_package(release):
         peer = site.start_peer("--prefetch=off")
         machine, target = site.create_machine(release).enable_peer(peer), site.create_machine(release)
         (machine.root / "target").mkdir()
+        if "--without-proc" in sys.argv:
+            site.mount_file_system(target.root / "proc", "-t", "tmpfs", "tmpfs")
         site.mount_file_system(machine.root / "target", "--rbind", target.root)
         machine.require_success(f"{COMMAND} update --error-on=any")
         if "--hold" in sys.argv:
