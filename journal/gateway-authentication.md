@@ -12,8 +12,11 @@ and endless interim responses or headers before the signature.
 
 - The earlier signature stays for the method of release 0.3.0. It signs any text with the same key, so the new one uses Ed25519ctx; a prefix would not separate them.
 - The challenge has its own request, pipelined before the first file, whose response may take minutes. It has one deadline and 1 MiB. Release 0.3.0 signs that response too.
-- The record says which signature is required, so a response cannot downgrade it. The peer writes that into its state directory; the copy records the strongest that it has seen.
-- A container's copy records the key at `apt enable`, or else at the first update. Behind a port forwarder the addresses differ, so only the challenge's signature is required there.
+- At first, the record said which signature was required, so that a response could not downgrade it. That rejected a peer after its real downgrade.
+  Now a new client's challenge has a prefix, for which a new peer omits the earlier signature. That signature thus proves an earlier peer, and needs no record.
+- Behind a port forwarder the addresses differ, so a third signature covers only the challenge. It counts only if the copy records a forwarder.
+  Beside a visible state directory, only the owner's `apt enable` records one, and only at a literal address: a relay can listen at another address of a name.
+- A container's copy records the key at `apt enable`, or else at the first update. The package's scripts never replace it.
 
 The cost is below the noise. These are medians of 15 alternating runs of apt 3 on a loaded host, with every file stored at the peer:
 
@@ -24,6 +27,6 @@ The cost is below the noise. These are medians of 15 alternating runs of apt 3 o
 | Download of 500 packages of 50 kB | 514 ms | 492 ms | 463 ms |
 
 A container cannot tell a new peer from an impostor. Signing the gateway key with a swarm key would not help, because anybody can run a peer.
-So after a reset or a downgrade of the peer, or on another host, it uses its mirror and prints the command to run. In release 0.3.0 it followed any peer of the swarm.
+So after a reset of the peer, or on another host, it uses its mirror and prints the command to run. In release 0.3.0 it followed any peer of the swarm.
 
 The authenticated peer can still delay apt with progress reports. It can equally refuse every package, so that gets no further limit.

@@ -79,7 +79,7 @@ func (s System) writeScripts(programPath string, archives []Settings) error {
 			"@PROGRAM@", programPath, "@ARCHIVE_DIRECTORIES@", directories,
 			"@SCRIPT_DIRECTORY@", s.resolvePath(launcherDirectory),
 			"@CACHE_DIRECTORY@", s.resolvePath(cacheDirectory), "@LIST_URLS@", listURLsName,
-			"@WITHDRAWN_LIST@", WithdrawnListName, "@HOLD_MARKER@", HoldMarkerName,
+			"@WITHDRAWN_LIST@", WithdrawnListName, "@HOLD_MARKER@", HoldMarkerName, "@OVERRIDES@", OverridesName,
 			"@PLAIN_SUFFIX@", plainSuffix, "@LEGACY_PLAIN_SUFFIX@", LegacyPlainSuffix,
 			"@LEGACY_RECORD_SUFFIX@", LegacyRecordSuffix, "@DPKG_DIRECTORY@", s.resolvePath(dpkgStatusPath, ".."),
 			"@LISTS_DIRECTORY@", s.resolvePath(listsDirectory), "@PLAIN_LIST@", PlainListName,

@@ -2,7 +2,6 @@ package aptmethod
 
 import (
 	"bufio"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
@@ -31,7 +30,7 @@ func newGatewayConnection(socket net.Conn, timeout time.Duration) *gatewayConnec
 
 // sendChallenge sends the first request. It names no file, because the response for one may take minutes.
 func (c *gatewayConnection) sendChallenge(host string) (challenge string) {
-	challenge = rand.Text()
+	challenge = aptprotocol.NewChallenge()
 	// If the write fails, so does the read of the response.
 	fmt.Fprintf(c, "GET %s HTTP/1.1\r\nHost: %s\r\n%s: %s\r\n\r\n",
 		aptprotocol.ChallengePath, host, aptprotocol.ChallengeHeader, challenge)

@@ -77,18 +77,23 @@ type aptEnableOptions struct {
 	name                           *archiveName
 	archiveURLs, rosterURLs        *[]string
 	gatewayAddress, stateDirectory *string
+	keepsGatewayKey                *bool
 }
 
 func addAptEnableFlags(command *cobra.Command) aptEnableOptions {
-	const rosterURLFlag = "roster-url"
+	const rosterURLFlag, keepKeyFlag = "roster-url", "keep-gateway-key"
 	flags := command.Flags()
 	rosterURLs := flags.StringArray(rosterURLFlag, nil,
 		"like --archive-url, for a `URL` that the package's scripts keep and that the owner may not have named")
 	flags.Lookup(rosterURLFlag).Hidden = true
+	keepsGatewayKey := flags.Bool(keepKeyFlag, false,
+		"accept only the recorded gateway, because the package's scripts run without the owner")
+	flags.Lookup(keepKeyFlag).Hidden = true
 	return aptEnableOptions{
-		rosterURLs:    rosterURLs,
-		resolveSystem: addAptRootFlag(command),
-		name:          addNameFlag(command),
+		keepsGatewayKey: keepsGatewayKey,
+		rosterURLs:      rosterURLs,
+		resolveSystem:   addAptRootFlag(command),
+		name:            addNameFlag(command),
 		archiveURLs: flags.StringArray("archive-url", nil,
 			"use the peer for the sources with this `URL` instead of the swarm's servers; repeatable"),
 		gatewayAddress: flags.String(gatewayFlag, defaultGatewayAddress, "`HOST:PORT` of the peer's gateway"),
@@ -146,9 +151,7 @@ func (o aptEnableOptions) planChange(
 		previous: state, previousOverrides: aptprotocol.ReadOverrides(system.LocateCopy()),
 		settings: settings, addedURLs: addedURLs, swarm: swarm, unverifiedURIs: unverifiedURIs,
 	}
-	// The owner's command accepts a new gateway key, as that of a reset peer or of another host.
-	change.overrides, _ = aptprotocol.Gateway{Address: settings.GatewayAddress}.CopyOverrides(command.Context(),
-		settings.StateDirectory, aptconfig.Configuration{}.PeerTimeout())
+	change.overrides = change.fetchOverrides(command.Context(), system, *o.keepsGatewayKey)
 	if err := change.checkOtherArchives(system); err != nil {
 		return aptChange{}, err
 	}

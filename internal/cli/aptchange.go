@@ -26,6 +26,27 @@ type aptChange struct {
 	unverifiedURIs []string
 }
 
+// fetchOverrides returns the peer's overrides. Unless keepsKey is set, it accepts a new gateway key, as that of a reset
+// peer or of another host, and a port forwarder. A gateway that does not answer keeps its recorded identity.
+func (c aptChange) fetchOverrides(ctx context.Context, system aptconfig.System, keepsKey bool) aptprotocol.Overrides {
+	gateway, timeout := aptprotocol.Gateway{Address: c.settings.GatewayAddress}, aptconfig.Configuration{}.PeerTimeout()
+	if keepsKey {
+		gateway = aptprotocol.NewSystemGateway(c.settings, system.LocateCopy())
+	}
+	overrides, err := gateway.CopyOverrides(ctx, c.settings.StateDirectory, timeout)
+	if recorded := c.previousOverrides.GatewayIdentity; c.settings.GatewayAddress == c.previous.GatewayAddress {
+		if len(overrides.GatewayKey) == 0 && err != nil {
+			overrides.GatewayIdentity = recorded
+		} else if recorded.IsForwarded && recorded.GatewayKey.Equal(overrides.GatewayKey) {
+			overrides.IsForwarded = true
+		}
+	}
+	if !keepsKey && len(overrides.GatewayKey) > 0 && !overrides.IsForwarded {
+		overrides.IsForwarded = gateway.DetectForwarder(ctx, overrides.GatewayKey, timeout/peerTimeoutDivisor)
+	}
+	return overrides
+}
+
 // checkOtherArchives returns an error if the changed archive would share a peer, a swarm or a source with another.
 func (c aptChange) checkOtherArchives(system aptconfig.System) error {
 	if c.previous.HasLegacySources && c.settings.Name != "" {

@@ -18,6 +18,9 @@ import (
 	"pkgswarm/internal/format/aptprotocol"
 )
 
+// peerTimeoutDivisor shortens the timeout of a request that only updates apt's copy of the overrides.
+const peerTimeoutDivisor = 4
+
 // hookFunction implements a hidden command. firstMessage has apt's configuration.
 type hookFunction func(command *cobra.Command, firstMessage child.Message) error
 
@@ -108,13 +111,12 @@ func removeLaterLists(command *cobra.Command, firstMessage child.Message) error 
 // copyOverrides accepts no other swarm and no other gateway key than the recorded ones, because any local process can
 // listen on the port of a stopped peer.
 func copyOverrides(command *cobra.Command, firstMessage child.Message) error {
-	const peerTimeoutDivisor = 4
 	configuration := firstMessage.ParseConfiguration()
 	listPath := filepath.Join(configuration.Settings().StateDirectory, aptconfig.WithdrawnListName)
-	if _, err := os.Stat(listPath); err == nil {
-		return nil // apt reads the peer's own files.
-	}
 	previous := aptprotocol.ReadOverrides(configuration.LocateCopy())
+	if _, err := os.Stat(listPath); err == nil && len(previous.GatewayKey) > 0 {
+		return nil // apt reads the peer's own files, and needs only the key of the copy.
+	}
 	settings := configuration.Settings()
 	overrides, err := aptprotocol.NewGateway(configuration).CopyOverrides(command.Context(), settings.StateDirectory,
 		configuration.PeerTimeout()/peerTimeoutDivisor)

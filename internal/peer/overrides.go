@@ -54,7 +54,7 @@ func (p *peer) buildOverrides() aptprotocol.Overrides {
 		IsOnHold: p.isOnHold(), Withdrawals: aptprotocol.Withdrawals{}, OriginURL: roster.OriginURL,
 		ServerURLs: roster.ContentServerURLs(), MirrorURLs: roster.Mirrors,
 		GatewayIdentity: aptprotocol.GatewayIdentity{
-			GatewayKey: p.local.State().GatewayKey.Public().(ed25519.PublicKey), SignsConnection: true,
+			GatewayKey: p.local.State().GatewayKey.Public().(ed25519.PublicKey),
 		},
 		SwarmName: p.swarm.Name, RootKey: p.swarm.RootKey, ServedGeneration: p.local.State().ServedGeneration,
 	}

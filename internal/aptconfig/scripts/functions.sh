@@ -19,14 +19,26 @@ for_each_archive() {
 }
 
 has_hold_marker() { [ -e "$record_directory/@HOLD_MARKER@" ]; }
-is_record_a_copy() { [ "$record_directory" != "$state_directory" ]; }
+
+# needs_new_copy succeeds if apt uses the copy, or if that has no key.
+needs_new_copy() {
+	[ "$record_directory" = "$state_directory" ] || return 0
+	check_process_limit && ! grep -qsF '"gateway_key":' "$copy_directory/@OVERRIDES@"
+}
 
 # is_regular_file PATH rejects what another user could place there to block root, or to make it read a secret.
 is_regular_file() { [ -f "$1" ] && [ ! -L "$1" ]; }
 
-# print_withdrawn_list starts no process, because a failed fork would look like an empty list.
+# print_withdrawn_list limits the list to 16 MiB, which needs a process. Under a low process limit, a failed fork would
+# look like an empty list, so the shell reads the file itself.
 print_withdrawn_list() {
 	is_regular_file "$record_directory/@WITHDRAWN_LIST@" || return
+	[ -s "$record_directory/@WITHDRAWN_LIST@" ] || return 0
+	# shellcheck disable=SC2016 # eval expands it.
+	if command eval 'check_process_limit && head -c 16777216 "$record_directory/@WITHDRAWN_LIST@"'; then
+		echo
+		return
+	fi
 	while IFS= read -r entry || [ -n "$entry" ]; do
 		printf '%s\n' "$entry"
 	done <"$record_directory/@WITHDRAWN_LIST@"
@@ -73,9 +85,10 @@ print_configuration() {
 	echo
 }
 
-# renew_copies updates the record of each archive whose state directory is not visible. The caller defines run_program.
+# renew_copies updates the record of each archive whose state directory is not visible, or whose gateway has not yet
+# proved a key. The caller defines run_program.
 renew_copies() {
-	if for_each_archive is_record_a_copy && can_start_program; then
+	if for_each_archive needs_new_copy && can_start_program; then
 		run_program copy-overrides 2>/dev/null # The earlier copy applies if /etc is read-only.
 	fi
 }

@@ -2,15 +2,17 @@ package aptprotocol
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 )
 
 // Any local process can listen on the port of a stopped peer, or on another address of the gateway's host name. So
-// the first request of each connection has a random ChallengeHeader, and the response has the other three.
+// the first request of each connection has a random ChallengeHeader, and the response has the signatures.
 const (
 	ChallengeHeader = "Pkgswarm-Challenge"
 	// KeyHeader has the key that verifies the signatures. A client records it at its first contact.
@@ -18,8 +20,12 @@ const (
 	// ConnectionSignatureHeader covers the challenge and the address at which the peer has accepted the connection.
 	// It omits the client's address, which source NAT changes.
 	ConnectionSignatureHeader = "Pkgswarm-Connection-Signature"
-	// SignatureHeader covers only the challenge, so another process can relay it. Release 0.3.0 has only this one.
+	// ForwardedSignatureHeader covers only the challenge, so another process can relay it.
+	ForwardedSignatureHeader = "Pkgswarm-Forwarded-Signature"
+	// SignatureHeader is the only signature of release 0.3.0, and covers only the challenge. A later peer omits it for
+	// a challenge with challengePrefix, so no relay can make that peer pass for an earlier one.
 	SignatureHeader = "Pkgswarm-Signature"
+	challengePrefix = "2."
 
 	// ChallengePath has no content, so the gateway answers it without delay, with any status.
 	ChallengePath = "/-/challenge"
@@ -30,24 +36,36 @@ const (
 // ErrNotThePeer reports a wrong signature of a challenge.
 var ErrNotThePeer = errors.New("the process on the gateway's port is not the peer")
 
-// connectionSignatureOptions selects Ed25519ctx, so that no challenge makes SignatureHeader a connection's signature.
-var connectionSignatureOptions = &ed25519.Options{Context: "pkgswarm gateway connection"}
+// The options select Ed25519ctx, so that no challenge makes one kind of signature valid as another.
+var (
+	connectionSignatureOptions = &ed25519.Options{Context: "pkgswarm gateway connection"}
+	forwardedSignatureOptions  = &ed25519.Options{Context: "pkgswarm forwarded gateway"}
+)
 
 // GatewayIdentity is what a gateway must prove. The zero value, before the first contact, accepts any.
 type GatewayIdentity struct {
 	GatewayKey ed25519.PublicKey `json:"gateway_key,omitempty"`
-	// SignsConnection requires [ConnectionSignatureHeader]. It is false for a peer of release 0.3.0, and for a
-	// gateway behind a port forwarder.
-	SignsConnection bool `json:"gateway_signs_connection,omitempty"`
+	// IsForwarded accepts [ForwardedSignatureHeader], for a gateway behind a port forwarder.
+	IsForwarded bool `json:"gateway_is_forwarded,omitempty"`
 }
+
+// NewChallenge returns a random value of [ChallengeHeader].
+func NewChallenge() string { return challengePrefix + rand.Text() }
 
 // SignChallenge answers challenge, which has arrived at gatewayAddress, in header. key must have no other use.
 func SignChallenge(header http.Header, key ed25519.PrivateKey, challenge string, gatewayAddress net.Addr) {
-	// Sign fails only for invalid options.
-	signature, _ := key.Sign(nil, formatConnectionMessage(challenge, gatewayAddress), connectionSignatureOptions)
+	setSignature := func(name string, message []byte, options *ed25519.Options) {
+		signature, _ := key.Sign(nil, message, options) // It fails only for invalid options.
+		header.Set(name, hex.EncodeToString(signature))
+	}
+	if !strings.HasPrefix(challenge, challengePrefix) {
+		setSignature(SignatureHeader, []byte(challenge), &ed25519.Options{})
+		return
+	}
 	header.Set(KeyHeader, hex.EncodeToString(key.Public().(ed25519.PublicKey)))
-	header.Set(ConnectionSignatureHeader, hex.EncodeToString(signature))
-	header.Set(SignatureHeader, hex.EncodeToString(ed25519.Sign(key, []byte(challenge))))
+	connectionMessage := formatConnectionMessage(challenge, gatewayAddress)
+	setSignature(ConnectionSignatureHeader, connectionMessage, connectionSignatureOptions)
+	setSignature(ForwardedSignatureHeader, []byte(challenge), forwardedSignatureOptions)
 }
 
 func formatConnectionMessage(challenge string, gatewayAddress net.Addr) []byte {
@@ -68,12 +86,19 @@ func (i GatewayIdentity) verifyChallenge(
 	if len(key) == 0 {
 		key = decodeHeader(KeyHeader)
 	}
-	switch isKeyValid := len(key) == ed25519.PublicKeySize; {
-	case isKeyValid && ed25519.VerifyWithOptions(key, formatConnectionMessage(challenge, gatewayAddress),
-		decodeHeader(ConnectionSignatureHeader), connectionSignatureOptions) == nil:
-		return GatewayIdentity{key, true}, nil
-	case isKeyValid && !i.SignsConnection && ed25519.Verify(key, []byte(challenge), decodeHeader(SignatureHeader)):
+	hasSignature := func(name string, message []byte, options *ed25519.Options) bool {
+		return len(key) == ed25519.PublicKeySize &&
+			ed25519.VerifyWithOptions(key, message, decodeHeader(name), options) == nil
+	}
+	connectionMessage := formatConnectionMessage(challenge, gatewayAddress)
+	switch {
+	case hasSignature(ConnectionSignatureHeader, connectionMessage, connectionSignatureOptions):
 		return GatewayIdentity{key, false}, nil
+	case (i.IsForwarded || len(i.GatewayKey) == 0) &&
+		hasSignature(ForwardedSignatureHeader, []byte(challenge), forwardedSignatureOptions):
+		return GatewayIdentity{key, true}, nil
+	case hasSignature(SignatureHeader, []byte(challenge), &ed25519.Options{}):
+		return GatewayIdentity{key, i.IsForwarded}, nil
 	case len(i.GatewayKey) == 0:
 		return GatewayIdentity{}, nil
 	default:

@@ -2,7 +2,6 @@ package aptprotocol
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -47,10 +46,16 @@ func (g Gateway) VerifyChallenge(
 	if g.readSaved != nil && remoteAddress.(*net.TCPAddr).IP.IsLoopback() {
 		expected = g.readSaved().GatewayIdentity
 	}
-	if g.readCopy != nil && len(expected.GatewayKey) == 0 {
-		expected = g.readCopy().GatewayIdentity
+	identity, err := expected.verifyChallenge(header, challenge, remoteAddress)
+	if g.readCopy == nil || err == nil && len(expected.GatewayKey) > 0 {
+		return identity, err
 	}
-	return expected.verifyChallenge(header, challenge, remoteAddress)
+	// Only the copy records a port forwarder.
+	recorded := g.readCopy().GatewayIdentity
+	if len(expected.GatewayKey) > 0 && !expected.GatewayKey.Equal(recorded.GatewayKey) {
+		return identity, err
+	}
+	return recorded.verifyChallenge(header, challenge, remoteAddress)
 }
 
 // CheckHealth returns an error unless the peer answers its health check.
@@ -99,7 +104,7 @@ func (g Gateway) sendRequest(
 	if err != nil {
 		return GatewayIdentity{}, err
 	}
-	challenge := rand.Text()
+	challenge := NewChallenge()
 	request.Header.Set(ChallengeHeader, challenge)
 	transport := &http.Transport{DisableKeepAlives: true, MaxResponseHeaderBytes: MaxHeaderSize}
 	response, err := transport.RoundTrip(request)

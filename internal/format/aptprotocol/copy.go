@@ -2,7 +2,9 @@ package aptprotocol
 
 import (
 	"context"
+	"crypto/ed25519"
 	"net"
+	"net/http"
 	"path/filepath"
 	"time"
 
@@ -25,6 +27,18 @@ func (g Gateway) CopyOverrides(ctx context.Context, stateDirectory string, timeo
 	}
 	saved.SignedStates, saved.ServedGeneration = ReadSignedStates(saved, stateDirectory), 0
 	return saved, err
+}
+
+// DetectForwarder reports whether a port forwarder on a loopback address leads to the peer with key. It is false for a
+// host name, because another user can relay the challenge from a further address of that name.
+func (g Gateway) DetectForwarder(ctx context.Context, key ed25519.PublicKey, timeout time.Duration) bool {
+	if host, _, _ := net.SplitHostPort(g.Address); !net.ParseIP(host).IsLoopback() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	identity, err := g.sendRequest(ctx, http.MethodGet, ChallengePath, func(*http.Response) error { return nil })
+	return err == nil && identity.IsForwarded && identity.GatewayKey.Equal(key)
 }
 
 func (g Gateway) hasLoopbackAddress() bool {
