@@ -3,7 +3,6 @@ package aptconfig
 import (
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -37,9 +36,6 @@ var installationCommands = []string{
 	"install", "reinstall", "upgrade", "dist-upgrade", "full-upgrade", "dselect-upgrade", "build-dep", "satisfy",
 }
 
-// volatileSourcePattern matches the name of a file that apt takes for a source of packages.
-var volatileSourcePattern = regexp.MustCompile(`\.(deb|ddeb|changes)\b`)
-
 // FormatPlainPath returns the location of the plain form of the package that apt expects at outputPath. The name has
 // the hash of the published file, so that a hook needs no other file to check it for a withdrawal.
 func FormatPlainPath(outputPath, publishedHash string) string {
@@ -59,8 +55,8 @@ func (c Configuration) AllowsPlainPackages() bool {
 	isInstallation := slices.ContainsFunc(strings.Fields(c.Lookup("CommandLine::AsString")), func(word string) bool {
 		return slices.Contains(installationCommands, word)
 	})
-	// A file on the command line is a further source of its version, which cannot vouch for a plain form.
-	if volatileSourcePattern.MatchString(c.Lookup("CommandLine::AsString")) || c.Lookup("APT::Sources::With::") != "" {
+	// A file of --with-source is a further source of its version, which cannot vouch for a plain form.
+	if c.Lookup("APT::Sources::With::") != "" {
 		return false
 	}
 	// The hook gets no configuration, so it knows only the default cache of the system that has the launchers.

@@ -31,7 +31,8 @@ const (
 const hookFirstWord = "pkgswarm_hook=1"
 
 // MaxPipelineDepth is the number of requests that apt passes to the method before it needs a response.
-const MaxPipelineDepth = 1000
+// It exceeds any installation, because the estimate of its disk space counts only those requests.
+const MaxPipelineDepth = 20_000
 
 // schemes lists the methods that can use the peer.
 var schemes = []string{"http", "https"}

@@ -35,7 +35,7 @@ func newProcess(scheme string, firstMessage child.Message, toApt io.Writer, clie
 	p := &process{
 		toApt: newAptQueue(toApt, configuration, scheme), child: client,
 		credentialChildren: child.NewTemporaryPool(firstMessage),
-		installation:       newInstallation(configuration.ListsDirectory()),
+		installation:       newInstallation(configuration),
 		archives:           configuration.ListArchives(),
 		methods:            map[string]*method{}, withdrawals: map[string]*withdrawal.Check{},
 	}

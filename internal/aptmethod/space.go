@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/aptprotocol"
 )
@@ -60,6 +61,7 @@ func sumPackageSizes(packages []requestedPackage, getSize func(requestedPackage)
 // installation records the packages that apt has requested, from any repository. It is safe for concurrent use.
 type installation struct {
 	readInstalledSizes func() aptprotocol.InstalledSizes
+	listCached         func() []requestedPackage
 	siblingServer      sync.Once
 	siblingWait        sync.Once
 
@@ -67,11 +69,12 @@ type installation struct {
 	packages []requestedPackage
 }
 
-func newInstallation(listsDirectory string) *installation {
+func newInstallation(configuration aptconfig.Configuration) *installation {
 	return &installation{
 		readInstalledSizes: sync.OnceValue(func() aptprotocol.InstalledSizes {
-			return aptprotocol.ReadInstalledSizes(listsDirectory)
+			return aptprotocol.ReadInstalledSizes(configuration.ListsDirectory())
 		}),
+		listCached: sync.OnceValue(func() []requestedPackage { return listCachedPackages(configuration) }),
 	}
 }
 
@@ -115,19 +118,21 @@ func (i *installation) hasPlainSpace(d *download, requiredSpace int64) bool {
 	return hasFreeSpace(filepath.Dir(d.outputPath()), requiredSpace+copyCount*plainSize)
 }
 
-// estimateSpace returns the value of [Request.RequiredSpace]. It includes the packages of apt's other methods.
+// estimateSpace returns the value of [Request.RequiredSpace]. It includes the packages of apt's other methods,
+// and the unpacked size of those in its cache.
 func (i *installation) estimateSpace(stateDirectory string) int64 {
 	getDownloadSize := func(requested requestedPackage) int64 { return requested.Size }
 	downloadSize := sumPackageSizes(i.listPackages(), getDownloadSize)
 	space, err := durable.ReadSpace(stateDirectory)
-	if err == nil && space.FreeBytes >= maxCompressionRatio*downloadSize {
+	cachedSize := sumPackageSizes(i.listCached(), getDownloadSize)
+	if err == nil && space.FreeBytes >= maxCompressionRatio*(downloadSize+cachedSize) {
 		return aptprotocol.EstimateInstallationSpace(downloadSize, 0)
 	}
 	installedSizes := i.readInstalledSizes()
 	i.siblingWait.Do(waitForSiblings)
 	siblingPackages, _ := querySiblings()
 	packages := slices.Concat(i.listPackages(), siblingPackages)
-	installedSize := sumPackageSizes(packages, func(requested requestedPackage) int64 {
+	installedSize := sumPackageSizes(slices.Concat(packages, i.listCached()), func(requested requestedPackage) int64 {
 		return installedSizes.SumSizes([]string{requested.URI})
 	})
 	return aptprotocol.EstimateInstallationSpace(sumPackageSizes(packages, getDownloadSize), installedSize)

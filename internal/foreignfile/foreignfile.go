@@ -20,7 +20,20 @@ var (
 
 // OpenFile is like [os.OpenFile], but opens only a regular file, follows no symbolic link at path, and does not block.
 func OpenFile(path string, flag int, mode fs.FileMode) (*os.File, error) {
-	file, err := os.OpenFile(path, flag|syscall.O_NOFOLLOW|syscall.O_NONBLOCK|syscall.O_NOCTTY, mode)
+	return openRegularFile(path, flag|syscall.O_NOFOLLOW, mode)
+}
+
+// OpenResult opens resultPath, which one of apt's methods has reported for a download to outputPath, for reading.
+// Another path than outputPath is the file of a local source, which its owner may have made a symbolic link.
+func OpenResult(resultPath, outputPath string) (*os.File, error) {
+	if resultPath == outputPath {
+		return OpenFile(resultPath, os.O_RDONLY, 0)
+	}
+	return openRegularFile(resultPath, os.O_RDONLY, 0)
+}
+
+func openRegularFile(path string, flag int, mode fs.FileMode) (*os.File, error) {
+	file, err := os.OpenFile(path, flag|syscall.O_NONBLOCK|syscall.O_NOCTTY, mode)
 	if err != nil {
 		return nil, err
 	}

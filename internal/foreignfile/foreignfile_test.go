@@ -28,6 +28,15 @@ func TestOnlyRegularFileWithinLimitIsAccessed(t *testing.T) {
 			t.Errorf("write %s: expected an error", path)
 		}
 	}
+	for paths, expected := range map[[2]string]error{
+		{"link", "link"}: syscall.ELOOP, {"link", "output"}: nil, {"fifo", "output"}: ErrNotRegular,
+	} {
+		file, actual := OpenResult(paths[0], paths[1])
+		if !errors.Is(actual, expected) {
+			t.Errorf("open result and output %q: expected %v, actual %v", paths, expected, actual)
+		}
+		file.Close()
+	}
 	if content, err := ReadFile("regular", 4); string(content) != "1234" {
 		t.Errorf("read regular: expected 1234, actual %q, %v", content, err)
 	}

@@ -6,10 +6,10 @@ Trigger: the roster's origin URL has a fragment with newlines and the headers of
 root then runs "apt-get download" in its home directory, for which apt disables its sandbox.
 With --install, root runs "apt-get install", and the Filename is in /var/tmp, which _apt can write.
 With --released-swarm, the origin and the peer are of the previous release, which signs and saves that URL. They are upgraded afterwards,
-and must start and accept another URL.
+and must start and accept another URL. --released-swarm-install combines both.
 Expected: no such file exists. The control has an origin URL without that fragment.
 """
-# variants: --install --released-swarm
+# variants: --install --released-swarm --released-swarm-install
 from lib import IS_CONTROL
 
 import json
@@ -20,9 +20,10 @@ from lib.check import run_check, wait_until
 from lib.mirror import Mirror
 from lib.site import RELEASES, start_site
 
-MARKER_PATH, COMMAND = (("var/tmp/marker", "apt-get --yes install hello") if "--install" in sys.argv[1:] else
+VARIANT = " ".join(sys.argv[1:])
+MARKER_PATH, COMMAND = (("var/tmp/marker", "apt-get --yes install hello") if "install" in VARIANT else
                         ("etc/marker", "chmod 700 /root && cd /root && apt-get download hello"))
-SWARM_BINARY = os.environ["PKGSWARM_RELEASED_BINARY"] if "--released-swarm" in sys.argv[1:] else None
+SWARM_BINARY = os.environ["PKGSWARM_RELEASED_BINARY"] if "--released-swarm" in VARIANT else None
 
 
 def check_promise():

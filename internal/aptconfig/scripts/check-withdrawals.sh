@@ -99,6 +99,11 @@ if ! can_start_program || ! withdrawals=$(run_program print-withdrawals 2>/dev/n
 		exit 1
 	}
 fi
+# apt's sandbox user must not replace a plain package while the hooks and dpkg read it. This follows the query, which
+# may need the directory. The next apt that locks the cache returns it to that user.
+case $paths in
+*'@PLAIN_SUFFIX@'*) chown 0 '@CACHE_DIRECTORY@/archives/partial' 2>/dev/null ;;
+esac
 [ -n "$withdrawals" ] || exit 0
 # apt removes this prefix from the paths that have it.
 chroot_directory=$(printf '%s\n' "$input" | LC_ALL=C sed -n '/^$/q; s/%20/ /g; s/^DPkg::Chroot-Directory=//Ip') || exit

@@ -6,6 +6,7 @@ package hold
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/foreignfile"
 	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/debian"
 )
@@ -52,7 +54,7 @@ func (h Hold) FindRefusal(acquire child.Message, contentPath string, isPeerOnHol
 	}
 	if !h.isInArchive(acquire) && !h.isInLaterSuite(uri) {
 		// A redirect can change the name in uri, but not that in outputPath.
-		if contentPath == "" || !aptconfig.IsReleaseList(outputPath) || !h.isLaterRelease(contentPath) {
+		if contentPath == "" || !aptconfig.IsReleaseList(outputPath) || !h.isLaterRelease(contentPath, outputPath) {
 			return nil
 		}
 		h.laterSuiteURIs.Store(strings.TrimSuffix(uri, path.Base(uri)), nil)
@@ -108,10 +110,10 @@ func (h Hold) isInLaterSuite(uri string) bool {
 
 // isLaterRelease reports whether the file at releasePath is a version of a held suite that is not the held one,
 // and not dated before it. A file that cannot be identified counts as later, because apt may accept it.
-func (h Hold) isLaterRelease(releasePath string) bool {
-	file, err := os.Open(releasePath)
+func (h Hold) isLaterRelease(releasePath, outputPath string) bool {
+	file, err := foreignfile.OpenResult(releasePath, outputPath)
 	if err != nil {
-		return false // After "not modified", there is no new file.
+		return !errors.Is(err, os.ErrNotExist) // After "not modified", there is no new file.
 	}
 	defer file.Close()
 	release, err := debian.ReadReleaseIdentity(file)

@@ -81,7 +81,7 @@ func TestReleaseThatCannotBeIdentifiedIsLater(t *testing.T) {
 		formatRelease("Suite: other", 6) + "no colon\n", formatRelease("Suite: s\nno colon", 4),
 	} {
 		testcheck.RequireNoError(t, os.WriteFile(releasePath, []byte(text), 0o644))
-		if !hold.isLaterRelease(releasePath) {
+		if !hold.isLaterRelease(releasePath, releasePath) {
 			t.Errorf("unsigned release %q: expected a later one", text)
 		}
 	}

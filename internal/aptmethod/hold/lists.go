@@ -45,7 +45,7 @@ func (h Hold) listLaterReleases(listsDirectory string, names []string) []string 
 	}
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		releasePath := filepath.Join(listsDirectory, name)
-		return !aptconfig.IsReleaseList(name) || !h.isLaterRelease(releasePath) && !h.hasChangedLink(releasePath) ||
+		return !aptconfig.IsReleaseList(name) || !h.isLaterRelease(releasePath, "") && !h.hasChangedLink(releasePath) ||
 			(h.isOtherList != nil && h.isOtherList(name))
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"time"
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
@@ -28,7 +29,8 @@ type Lists struct {
 	KeepsDownloads bool
 	contents       map[component][][]byte
 	// sources is nil until a package has a plain form.
-	sources []*source
+	sources      []*source
+	aptStartTime time.Time
 }
 
 // component identifies the lists of a suite's component by the starts of their names.
@@ -39,7 +41,11 @@ func NewLists(configuration aptconfig.Configuration) *Lists {
 	lists := &Lists{listsDirectory: configuration.ListsDirectory(), contents: map[component][][]byte{}}
 	lists.KeepsDownloads = configuration.KeepsDownloads()
 	host, _, _ := net.SplitHostPort(configuration.Settings().GatewayAddress)
-	if configuration.AllowsPlainPackages() && (host == "localhost" || net.ParseIP(host).IsLoopback()) {
+	if !configuration.AllowsPlainPackages() || host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return lists
+	}
+	if startTime, usesOnlyLists := inspectApt(configuration.Lookup("Binary")); usesOnlyLists {
+		lists.aptStartTime = startTime
 		lists.partialDirectory = filepath.Join(configuration.ArchivesDirectory(), "partial")
 	}
 	return lists
@@ -68,14 +74,17 @@ func (l *Lists) Lookup(acquire child.Message, archivePath string) plainlist.Form
 	if l.sources == nil {
 		l.sources = listSources(l.listsDirectory)
 	}
-	name, requested, isValid := parseFileName(filepath.Base(outputPath))
+	name, version, architecture, isValid := debian.ParseCachedName(filepath.Base(outputPath))
 	if !isValid || len(l.sources) == 0 {
 		return plainlist.Form{}
 	}
 	for _, other := range l.sources {
-		if l.findForm(other.component, publishedHash) != form && other.mayOffer(name, requested) {
+		if l.findForm(other.component, publishedHash) != form && other.mayOffer(name, offer{version, architecture}) {
 			return plainlist.Form{}
 		}
+	}
+	if l.hasChanged() { // This must follow every read of the lists.
+		return plainlist.Form{}
 	}
 	return form
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -51,6 +52,7 @@ func lookupForm(t *testing.T, sources ...listFiles) plainlist.Form {
 			testcheck.RequireNoError(t, os.WriteFile(filepath.Join(lists.listsDirectory, name), content, 0o600))
 		}
 	}
+	lists.aptStartTime = time.Now()
 	acquire := child.Message("600 URI Acquire\nFilename: /partial/app_1%3a2_amd64.deb\n" +
 		"Target-Repo-URI: http://first/\nTarget-Release: stable\nTarget-Component: main\n" +
 		"Expected-SHA256: " + publishedHash.String() + "\n")

@@ -1,7 +1,6 @@
 package plain
 
 import (
-	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -57,22 +56,6 @@ func listSources(listsDirectory string) (sources []*source) {
 		sources = append(sources, current)
 	}
 	return sources
-}
-
-// parseFileName parses apt's name for a package's file, NAME_VERSION_ARCHITECTURE.deb.
-func parseFileName(fileName string) (name string, requested offer, isValid bool) {
-	fields := strings.Split(strings.TrimSuffix(fileName, ".deb"), "_")
-	for fieldIndex, field := range fields {
-		decoded, err := url.PathUnescape(field)
-		if err != nil {
-			return "", offer{}, false
-		}
-		fields[fieldIndex] = decoded
-	}
-	if len(fields) != 3 {
-		return "", offer{}, false
-	}
-	return strings.ToLower(fields[0]), offer{fields[1], fields[2]}, true
 }
 
 // mayOffer reports whether the list is unreadable, or has an entry that apt may merge with the requested version.

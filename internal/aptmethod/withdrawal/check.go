@@ -6,13 +6,13 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"io"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/foreignfile"
 	"pkgswarm/internal/format/aptprotocol"
 )
 
@@ -88,7 +88,7 @@ func (c *Check) FindWithdrawal(file File) (reason string, isWithdrawn bool) {
 	}
 	contentHash := file.SHA256
 	if contentHash == "" && file.ContentPath != "" && len(saved)+len(initial)+len(newest) > 0 {
-		contentHash = hashFile(file.ContentPath)
+		contentHash = file.hashContent()
 	}
 	if _, wasWithdrawn := initial[contentHash]; wasWithdrawn {
 		newest = c.waitForQuery(file) // The publisher may have undone it.
@@ -112,9 +112,9 @@ func (c *Check) needsQuery(file File) bool {
 	return !file.isIndex() && (file.IsDenied || !isInCache || !c.configuration.RunsInstallHook())
 }
 
-// hashFile returns the hexadecimal SHA-256 hash of the file at path, or "" if it is unreadable.
-func hashFile(path string) string {
-	file, err := os.Open(path)
+// hashContent returns the hexadecimal SHA-256 hash of the file at ContentPath, or "" if it is unreadable.
+func (f File) hashContent() string {
+	file, err := foreignfile.OpenResult(f.ContentPath, f.Acquire.LookupValue("Filename"))
 	if err != nil {
 		return ""
 	}

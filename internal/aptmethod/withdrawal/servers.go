@@ -81,7 +81,7 @@ func createOutputDirectory(configuration aptconfig.Configuration) (outputDirecto
 			continue
 		}
 		probePath := filepath.Join(outputDirectory, "probe")
-		if err = os.WriteFile(probePath, make([]byte, index.MaxStateSize), 0o600); err == nil {
+		if err = foreignfile.WriteFile(probePath, make([]byte, index.MaxStateSize), 0o600); err == nil {
 			// apt runs the method of a private file: source as root. fakeroot needs no change of the owner.
 			err = os.Remove(probePath)
 			_ = child.GrantDirectory(outputDirectory, configuration.Lookup("APT::Sandbox::User"))

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// pipelineDepth equals aptconfig.MaxPipelineDepth.
+	// pipelineDepth is the depth that docs/guides/fleet.md recommends.
 	pipelineDepth     = 1000
 	maxInReleaseSize  = 1 << 20
 	compareBufferSize = 64 << 10
