@@ -27,7 +27,8 @@ def create_distribution(site: PlainSite, packages: Sequence[Package]) -> tuple[M
     """Returns the mirror and the key of an archive without a swarm."""
     directory = site.cluster.directory / "distribution"
     directory.mkdir()
-    key, mirror = SigningKey(directory), Mirror(directory / "archive", host="127.0.0.4")
-    write_archive(mirror.directory, packages)
-    key.sign_suite(mirror.directory)
+    archive_directory = directory / "archive"
+    key, mirror = SigningKey(directory), Mirror(archive_directory, host="127.0.0.4")
+    write_archive(archive_directory, packages)
+    key.sign_suite(archive_directory)
     return mirror, key
