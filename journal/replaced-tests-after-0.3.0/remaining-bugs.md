@@ -4,6 +4,6 @@
 |---|---|---|
 | `export/held-restore-is-verified-after-unhold.py` | Stricter: the corrupt file must be gone before `unhold`, and no intact package may be. | The limit has ended. |
 | `report/failover-counts-machine-once.py` | Stricter: it also watches the status for 8 s. | The same. |
-| `transfer/start-in-large-swarm-queries-few-mirrors.py` | One tracker has 2,010 mock peers, instead of one of five having 410. | It relied on the inflated estimate of the swarm's size. |
+| `transfer/start-in-large-swarm-queries-few-mirrors.py` | The tracker has 2,010 mock peers instead of 410. | It relied on the inflated estimate of the swarm's size. |
 | `healthy-mirror-precedes-origin.py`, `long-round-trip-causes-few-duplicates.py`, `slow-receiver-does-not-slow-others.py` | They share `lib/delayline.py`. | Each had a copy. No limit or workload changed. |
 | `each-suite-gets-usable-delta.py`, `restore-does-not-serve-expired-withdrawal.py`, `chroot-installation-obeys-overrides.py`, `rebuilt-origin-withdraws-late-delta.py`, `uncommitted-publish-frees-replica-space.py` | Each has new variants. | The existing cases are unchanged. |

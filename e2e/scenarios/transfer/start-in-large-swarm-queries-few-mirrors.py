@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """From 2,000 peers on, a query for the head goes to the origin and two random servers (docs/internals/peer.md#learning-the-head).
 
-Trigger: a peer restarts in a swarm whose size it has estimated at over 2,000: its tracker has 2,010 idle mock peers.
+Trigger: a peer restarts in a swarm whose size it has estimated at over 2,000: its tracker, one of 5, has 2,010 idle mock peers.
 The tracker and the origin answer at once.
 Expected: at most 2 of the 12 mirrors get a request for the state. The control causes the query by a request for
 the release file while the tracker is paused, instead of a restart.
@@ -22,6 +22,7 @@ from lib.check import run_check
 from lib.cluster import start_cluster
 from lib.mirror import Mirror
 from lib.network import split_address
+from lib.node import FirewalledPeer, list_ports
 from lib.protocol import create_session_context, encode_field, encode_varint
 
 MIRROR_COUNT, MOCK_PEER_COUNT, MAX_QUERIED_COUNT, OBSERVATION_S = 12, 2010, 2, 3
@@ -43,13 +44,13 @@ def connect_mock_peer(cluster, tracker, index):
 def check_promise():
     resource.setrlimit(resource.RLIMIT_NOFILE, (16384, 16384))
     mirrors = [Mirror() for _ in range(MIRROR_COUNT)]
-    with start_cluster([mirror.url for mirror in mirrors], tracker_count=1) as cluster:
+    with start_cluster([mirror.url for mirror in mirrors], tracker_count=5) as cluster:
         generation, tracker = cluster.publish_suite([("hello", "1", 5000)]), cluster.trackers[0]
         for mirror in mirrors:
             mirror.directory = cluster.archive_directory
         with ThreadPoolExecutor(8) as executor:
             connections = list(executor.map(lambda index: connect_mock_peer(cluster, tracker, index), range(MOCK_PEER_COUNT)))
-        peer = cluster.start_peer("--mdns=false")
+        peer = FirewalledPeer(cluster, "peer", "--mdns=false", blocked_ports=list_ports(*cluster.trackers[1:]))
         peer.wait_for_generation(generation)
         peer.wait_for_status("tracker_connected", True)
         time.sleep(OBSERVATION_S)
