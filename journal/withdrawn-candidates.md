@@ -21,6 +21,10 @@ A pin does not protect a package from removal. If its installed version needs th
 it to upgrade the library. And a withdrawn file may be a new dependency, such as a kernel. So the hook asks apt for two plans of a full
 upgrade, the second with the withdrawn files excluded by `NAME=INSTALLED` or `NAME-`, and pins each installed package that only the first upgrades.
 
+That was not enough: the second plan itself could remove a package, and the pins could hide another suite's upgrade. A failed upgrade is better than
+either, so the hook checks its pins with a last plan, and writes none if they remove a package, have no effect, or hide such an upgrade.
+Leaving that upgrade unpinned was rejected, because a plain upgrade would then select another version because of the withdrawal.
+
 The hook also runs after dpkg if a pinned package has changed, because the pins would otherwise select the old version of a removed one.
 
 ## Cost

@@ -95,7 +95,7 @@ func parsePrintedURI(line string) (uri string, isFile bool) {
 func (s System) runQuery(ctx context.Context, program string, arguments ...string) ([]string, error) {
 	// apt reads APT_CONFIG before apt.conf.d, and --config-file after it.
 	command := exec.CommandContext(ctx, program, append(arguments, "--config-file=/proc/self/fd/3")...)
-	command.Env = os.Environ()
+	command.Env = append(os.Environ(), "LC_ALL=C") // The callers parse English headings.
 	contents := []string{querySettings}
 	if s.Root != "/" {
 		command.Env = append(command.Env, "APT_CONFIG=/proc/self/fd/4")

@@ -16,23 +16,26 @@ func newAptKeepVersionsCommand() *cobra.Command {
 		Use: "keep-versions ROOT", Short: "Pin the packages whose upgrade needs a withdrawn file",
 		Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			isWithdrawn, lines := map[string]bool{}, bufio.NewScanner(command.InOrStdin())
+			quotedReasons, lines := map[string]string{}, bufio.NewScanner(command.InOrStdin())
 			for lines.Scan() {
-				contentHash, _, _ := strings.Cut(lines.Text(), " ")
-				isWithdrawn[contentHash] = contentHash != ""
+				contentHash, quotedReason, _ := strings.Cut(lines.Text(), " ")
+				quotedReasons[contentHash] = quotedReason
 			}
 			if err := lines.Err(); err != nil {
 				return err
 			}
 			keptPackages, err := aptconfig.System{Root: arguments[0]}.KeepVersions(command.Context(),
-				func(contentHash string) bool { return isWithdrawn[contentHash] })
+				func(contentHash string) bool { return quotedReasons[contentHash] != "" })
 			if err != nil {
-				return fmt.Errorf("keep the packages whose upgrade needs a withdrawn file: %w", err)
+				return fmt.Errorf("no package is pinned, so an upgrade that needs a withdrawn file will fail: %w", err)
 			}
 			for _, kept := range keptPackages {
-				fmt.Fprintf(command.ErrOrStderr(),
-					"pkgswarm: %s stays at %s, because its upgrade needs a withdrawn file\n",
-					kept.Name, kept.InstalledVersion)
+				cause := "its upgrade needs a withdrawn file"
+				if quotedReason := quotedReasons[kept.CandidateHash]; len(quotedReason) > len(`""`) {
+					cause += ": " + quotedReason
+				}
+				fmt.Fprintf(command.ErrOrStderr(), "pkgswarm: %s stays at %s, because %s\n",
+					kept.Name, kept.InstalledVersion, cause)
 			}
 			return nil
 		},
