@@ -36,6 +36,9 @@ The hook's time after an update, in seconds, on apt 3. Each cell is the median o
 | 6,000 | 0.02 | 0.04 | 0.19 | 0.33 | 0.02 |
 | 60,000 | 0.02 | 0.08 | 0.53 | 1.10 | 0.03 |
 
+The check of the pins adds one plan, and each round of avoided removals one plan and one query. With one such round, three runs at a load of about 200
+took 0.84 to 1.02 s with 6,000 packages, and 1.8 to 2.2 s with 60,000.
+
 While the lists have a withdrawn file, each update also makes the query for withdrawals, so that a stopped peer hides no undo.
 
 ## Limits
