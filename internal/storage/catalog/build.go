@@ -50,6 +50,7 @@ type BuildRequest struct {
 func (c *Catalog) Build(ctx context.Context, request BuildRequest) (*Incoming, error) {
 	return c.stageIncoming(ctx, func() (*revision, error) {
 		builder := &builder{BuildRequest: request, base: c.current.Load(), temporaryPath: c.path + ".object"}
+		builder.skipsExpiry = request.LostParent != nil && c.followsExpiry(builder.base.head, *request.LostParent)
 		return builder.stageGeneration(ctx)
 	})
 }
@@ -64,6 +65,9 @@ type builder struct {
 	BuildRequest
 	base          *revision
 	temporaryPath string
+	// skipsExpiry is set if a withdrawal may have expired in the generations up to LostParent. Any entry of base may
+	// be its file, so none stays as a retired one.
+	skipsExpiry bool
 }
 
 func (b *builder) stageGeneration(ctx context.Context) (*revision, error) {
@@ -85,6 +89,9 @@ func (b *builder) stageGeneration(ctx context.Context) (*revision, error) {
 	next := stager.next
 	if b.LostParent != nil {
 		next.HistoryStart = HistoryStart{Generation: head.Generation, NextPieceNumber: head.NextPieceNumber}
+	}
+	if b.skipsExpiry {
+		stager.revokeRetired()
 	}
 	for _, name := range slices.Sorted(maps.Keys(changesBySection)) {
 		if err := stager.addDelta(ctx, iterateChanges(changesBySection[name])); err != nil {
@@ -122,6 +129,10 @@ func (b *builder) stageGeneration(ctx context.Context) (*revision, error) {
 func (b *builder) keepRetiredRecords(
 	ctx context.Context, stager *stager, changesBySection map[string][]changeReference,
 ) (lastBuiltRowID uint64, err error) {
+	if b.skipsExpiry {
+		err = stager.flushChanges(ctx, 0)
+		return stager.next.LastRowID, err
+	}
 	startsEpoch := b.base.precedesEpochOf(stager.next.head)
 	if !startsEpoch || b.TrustsPreviousEpoch {
 		// The new retired lists omit the entries of those that are not yet applied.
