@@ -2,10 +2,12 @@ package durable
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -38,12 +40,25 @@ func (s *InitialSync) Sync(ctx context.Context) error {
 		return nil
 	}
 	for rootIndex, root := range append([]string{s.directory}, s.trees...) {
+		if err := s.syncParent(ctx, root); err != nil {
+			return err
+		}
 		if err := SyncPaths(ctx, root, s.iteratePaths(root, rootIndex > 0)); err != nil {
 			return err
 		}
 	}
 	s.isDone = true
 	return nil
+}
+
+// syncParent makes the name of root durable. If root is a mount point, the parent's file system may support no sync.
+func (s *InitialSync) syncParent(ctx context.Context, root string) error {
+	s.pathCount.Add(1)
+	err := SyncPaths(ctx, root, slices.Values([]string{".."}))
+	if errors.Is(err, unix.EACCES) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EROFS) {
+		return nil
+	}
+	return err
 }
 
 // PathCount returns the number of syncs that have started. It stops increasing while the disk hangs.
@@ -55,9 +70,6 @@ func (s *InitialSync) iteratePaths(root string, isRecursive bool) iter.Seq[strin
 		visitPath := func(path string) bool {
 			s.pathCount.Add(1)
 			return unix.Access(filepath.Join(root, path), unix.R_OK) == unix.EACCES || yield(path)
-		}
-		if !visitPath("..") {
-			return
 		}
 		// The owner of root deletes files concurrently, and reports an unreadable directory itself.
 		_ = fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
