@@ -2,6 +2,7 @@ package dirscan
 
 import (
 	"errors"
+	"math"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -35,10 +36,23 @@ func isImage(directory *os.File, fileSystem unix.Statfs_t) bool {
 	switch uint32(fileSystem.Type) {
 	case unix.SQUASHFS_MAGIC, unix.EROFS_SUPER_MAGIC_V1, unix.ISOFS_SUPER_MAGIC, unix.CRAMFS_MAGIC:
 		return true
+	case unix.OVERLAYFS_SUPER_MAGIC:
+		return fileSystem.Flags&unix.ST_RDONLY != 0
 	}
+	return unix.Major(readDevice(directory)) == loopMajor
+}
+
+// readDevice returns zero after an error.
+func readDevice(file *os.File) uint64 {
 	var status unix.Stat_t
-	return fileSystem.Flags&unix.ST_RDONLY != 0 && unix.Fstat(int(directory.Fd()), &status) == nil &&
-		unix.Major(status.Dev) == loopMajor
+	_ = unix.Fstat(int(file.Fd()), &status)
+	return status.Dev
+}
+
+// mayBeInImageLayer reports whether a file of an overlay with the device overlayDevice may lie in another file system
+// than the upper layer. The overlay then gives it another device or, with xino, sets high bits of its inode number.
+func mayBeInImageLayer(status *unix.Stat_t, overlayDevice uint64) bool {
+	return status.Dev != overlayDevice || status.Ino > math.MaxUint32
 }
 
 // cleanPages writes the dirty pages of file, so that every later write changes its fingerprint.

@@ -186,6 +186,8 @@ type listedDirectory struct {
 	descriptor    int
 	prefix        string
 	isUncacheable bool
+	// overlayDevice is zero unless the directory lies in an overlay.
+	overlayDevice uint64
 }
 
 // scanDirectory visits the files under directoryPath. key is nil for the root.
@@ -207,10 +209,14 @@ func (s *scanner) scanDirectory(
 	files, fileSystem := make([]File, 0, len(names)), readFileSystem(directory)
 	fileSystemType := uint32(fileSystem.Type)
 	isUncacheable := isMemoryFileSystem(fileSystemType) || isImage(directory, fileSystem)
-	hasOnlyFiles, err := s.addPaths(ctx, &files, listedDirectory{
+	listed := listedDirectory{
 		path: directoryPath, ancestors: ancestors, names: names, descriptor: int(directory.Fd()),
 		isUncacheable: isUncacheable,
-	})
+	}
+	if fileSystemType == unix.OVERLAYFS_SUPER_MAGIC {
+		listed.overlayDevice = readDevice(directory)
+	}
+	hasOnlyFiles, err := s.addPaths(ctx, &files, listed)
 	if err != nil || len(files) == 0 {
 		return err
 	}
@@ -279,6 +285,9 @@ func (s *scanner) addPath(
 	switch status.Mode & unix.S_IFMT {
 	case unix.S_IFREG:
 		file.fingerprint = newFingerprint(status)
+		if parent.overlayDevice != 0 && mayBeInImageLayer(status, parent.overlayDevice) {
+			file.IsUncacheable = true
+		}
 		*files = append(*files, file)
 		return nil
 	case unix.S_IFDIR:
