@@ -3,6 +3,7 @@ package store
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,6 +37,17 @@ func (s *Store) MeasureBlockedTime() time.Duration {
 	}
 	return 0
 }
+
+// byteCounter is an [io.Writer] that counts and discards its input.
+type byteCounter struct{ atomic.Int64 }
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	c.Add(int64(len(data)))
+	return len(data), nil
+}
+
+// CountHashedBytes increases while a verification or a rebuild reads files.
+func (s *Store) CountHashedBytes() int64 { return s.disk.hashedBytes.Load() }
 
 // CountMutations returns the number of writes, syncs and renames that have ended.
 func (s *Store) CountMutations() int64 {

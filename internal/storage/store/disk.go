@@ -57,6 +57,7 @@ type disk struct {
 	fileReads          fileReadLimiter
 	mutations          mutationList
 	accessTimes        accessTimeQueue
+	hashedBytes        byteCounter
 }
 
 func newDisk(directory string, interceptOperation Interceptor) *disk {
@@ -173,7 +174,7 @@ func (d *disk) hashFile(path string, expectedHash index.Hash) (blob index.Blob, 
 		if err != nil {
 			return err
 		}
-		blob, pieceHashes, err = index.HashBlob(file, info.Size())
+		blob, pieceHashes, err = index.HashBlob(io.TeeReader(file, &d.hashedBytes), info.Size())
 		return err
 	})
 	if err == nil {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"sync"
 	"sync/atomic"
 
@@ -91,7 +92,7 @@ func (d *disk) checkRange(path string, expected checksummedRange) error {
 // checkFileHash returns an error wrapping [index.ErrHashMismatch] unless the file at path has expectedHash.
 func (d *disk) checkFileHash(path string, expectedHash index.Hash) error {
 	hasher := sha256.New()
-	if _, err := d.hashRange(hasher, path, 0, wholeFileOffset); err != nil {
+	if _, err := d.hashRange(io.MultiWriter(hasher, &d.hashedBytes), path, 0, wholeFileOffset); err != nil {
 		return err
 	}
 	return compareHashes(path, expectedHash, index.Hash(hasher.Sum(nil)))
