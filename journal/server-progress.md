@@ -4,6 +4,7 @@
 one believed the replica. So a publish failed beside a slow link, and never ended beside a hung disk.
 
 **Decision.** A transfer progresses while `bytes_acked + bytes_received` of its TCP connection increases (`concurrency/progress`).
+The bytes that a replica reports as received count too, because a tunnel acknowledges them early.
 A replica's disk work counts while a request waits for it and operations complete.
 
 | Option | Why not |

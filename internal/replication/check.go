@@ -20,6 +20,9 @@ import (
 // A server counts as a copy only if it has every live and retained content that any reachable server has.
 // The passes give a replica what the origin has. This file adds the contents that the origin lacks.
 
+// knownLossTimeout limits the wait for a replica to confirm losses that it has already reported.
+const knownLossTimeout = 2 * time.Second
+
 // lossesByMember holds, for each replica that has answered, the contents that it lacks among those asked for.
 type lossesByMember map[*member]map[index.Hash]bool
 
@@ -61,7 +64,8 @@ func (s *Set) surveyLosses(ctx context.Context) (survey lossSurvey, _ error) {
 	for locationIndex, location := range missing {
 		blobs[locationIndex] = location.Blob
 	}
-	survey.losses, _ = s.findLosses(ctx, blobs) // A replica that does not answer is not reachable.
+	// A replica that does not answer is not reachable.
+	survey.losses, _ = s.findLosses(ctx, blobs, knownLossTimeout)
 	for _, location := range missing {
 		if survey.losses.isRecoverable(location.SHA256) {
 			survey.recoverable = append(survey.recoverable, location)
@@ -73,11 +77,18 @@ func (s *Set) surveyLosses(ctx context.Context) (survey lossSurvey, _ error) {
 }
 
 // findLosses asks each replica of the roster for blobs. It returns an error for each that does not answer.
-func (s *Set) findLosses(ctx context.Context, blobs []index.Blob) (lossesByMember, []error) {
+// lossTimeout replaces stallTimeout for a replica that lacked all of blobs at its last pass.
+func (s *Set) findLosses(ctx context.Context, blobs []index.Blob, lossTimeout time.Duration) (lossesByMember, []error) {
 	losses := lossesByMember{}
 	var lossesMutex sync.Mutex
 	failures := s.visitReplicas(ctx, s.listRosterReplicas(), func(ctx context.Context, asked *member) error {
-		ctx, cancel := progress.WithStallTimeout(ctx, stallTimeout)
+		timeout := lossTimeout
+		s.mutex.Lock()
+		if slices.ContainsFunc(blobs, func(blob index.Blob) bool { return !asked.excusedHashes[blob.SHA256] }) {
+			timeout = stallTimeout
+		}
+		s.mutex.Unlock()
+		ctx, cancel := progress.WithStallTimeout(ctx, timeout)
 		defer cancel(nil)
 		answer, err := asked.client.sendList(ctx, filterPath, nil, blobs)
 		if err == nil {
@@ -92,7 +103,7 @@ func (s *Set) findLosses(ctx context.Context, blobs []index.Blob) (lossesByMembe
 
 // HasContents reports whether each of blobs is at a replica of the roster. It fails unless all of them answer.
 func (s *Set) HasContents(ctx context.Context, blobs []index.Blob) (bool, error) {
-	losses, failures := s.findLosses(ctx, blobs)
+	losses, failures := s.findLosses(ctx, blobs, stallTimeout)
 	isLost := func(blob index.Blob) bool { return !losses.isRecoverable(blob.SHA256) }
 	return len(losses) > 0 && !slices.ContainsFunc(blobs, isLost), errors.Join(failures...)
 }

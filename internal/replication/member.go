@@ -40,7 +40,7 @@ type member struct {
 	heartbeatRequests, passRequests chan struct{}
 
 	remainingBytes atomic.Int64
-	// passMeter counts the bytes of the passes' requests, and the disk operations that the replica reports for them.
+	// passMeter counts the bytes of the passes' requests, and the progress that the replica reports for them.
 	passMeter progress.Meter
 
 	// Guarded by set.mutex.
@@ -198,7 +198,8 @@ func (m *member) recordHeartbeat(status receiverStatus, err error) {
 		}
 		m.verifiedState, m.passErr = verifiedState{}, nil
 		m.recordProgress()
-	case status.IsWriting:
+	case status.IsWriting, status.ReceivedBytes > m.status.ReceivedBytes:
+		// A proxy acknowledges bytes long before the replica receives them.
 		m.passMeter.AddStep()
 	}
 	m.status = status
