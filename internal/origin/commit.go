@@ -17,10 +17,14 @@ import (
 )
 
 // commitChanges makes the archive the current generation. An unchanged archive needs
-// no new generation if isReplicated, which states that a tracker majority holds the current one.
-func (p *publication) commitChanges(ctx context.Context, isReplicated bool) error {
+// no new generation if recovery states that a tracker majority holds the current one.
+func (p *publication) commitChanges(ctx context.Context, recovery quorum.Recovery) error {
 	p.startStage("comparing")
 	lookupTrusted, err := p.selectTrustedLookup(ctx)
+	if err != nil {
+		return err
+	}
+	lostRecords, err := p.readLostParentRecords(ctx, recovery)
 	if err != nil {
 		return err
 	}
@@ -29,7 +33,12 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 		if changes, err = changeset.Compute(view, p.source, p.patches); err != nil {
 			return err
 		}
-		lookup := func(filePath string) (catalog.Record, bool, error) { return lookupTrusted(view, filePath) }
+		lookup := func(filePath string) (catalog.Record, bool, error) {
+			if record, isFound := lostRecords[filePath]; isFound {
+				return record, true, nil
+			}
+			return lookupTrusted(view, filePath)
+		}
 		return p.checkAgainstPublished(view, lookup, changes)
 	})
 	if err != nil {
@@ -38,7 +47,7 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 	isInEpoch := index.ComputeEpoch(p.catalog.Generation()) == p.states.State().Certificate.Epoch
 	p.result.ChangeSummary = changes.Summary
 	// With mayBeRestored, a lost head could replace the catalog's. A new generation outranks it.
-	p.result.Unchanged = changes.IsEmpty() && isReplicated && isInEpoch && !p.hasLostIndexObject() &&
+	p.result.Unchanged = changes.IsEmpty() && recovery.IsReplicated && isInEpoch && !p.hasLostIndexObject() &&
 		!p.mayBeRestored && !p.hasMovedArchive()
 	if p.request.DryRun {
 		p.explainDeltas(changes)

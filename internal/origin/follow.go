@@ -143,7 +143,7 @@ func (o followerOrigin) Synchronize(ctx context.Context) error {
 		}
 		recovery, err := o.synchronizeCatalog(ctx)
 		if errors.Is(err, errIndexLost) {
-			return p.acceptLostIndex(ctx, recovery.State.Head.Head)
+			return p.acceptLostIndex(ctx, recovery)
 		}
 		return err
 	})

@@ -4,9 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/archive"
 	"pkgswarm/internal/quorum"
+	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
 )
 
@@ -24,14 +29,22 @@ func (o *origin) isIndexLost(ctx context.Context, recovery quorum.Recovery, caus
 	return cause != nil && !isTemporary && o.mayBeForged(recovery.State.Head.Head)
 }
 
-// acceptLostIndex makes head the parent of the next generation, unless a replica may have its index. The paths that
-// only that index lists would end.
-func (p *publication) acceptLostIndex(ctx context.Context, head index.Head) error {
+// acceptLostIndex makes the recovered head the parent of the next generation, unless a replica may have its index.
+// The paths that only that index lists would end.
+func (p *publication) acceptLostIndex(ctx context.Context, recovery quorum.Recovery) error {
+	head := recovery.State.Head.Head
 	var snapshots []index.Blob
 	for _, section := range head.Sections {
 		if !p.store.IsComplete(section.Snapshot.SHA256) {
 			snapshots = append(snapshots, section.Snapshot)
 		}
+	}
+	// No replica can repair an index that is complete but unusable, and an origin commits each snapshot with its head.
+	isUnlisted := func(snapshot index.Blob) bool { return !slices.Contains(recovery.Objects, snapshot) }
+	if p.mayBeForged(head) &&
+		(len(snapshots) == 0 || recovery.IsReplicated && slices.ContainsFunc(snapshots, isUnlisted)) {
+		p.lostParent = &head
+		return nil
 	}
 	isRecoverable, err := p.replicas.HasContents(ctx, snapshots)
 	if err != nil {
@@ -43,6 +56,54 @@ func (p *publication) acceptLostIndex(ctx context.Context, head index.Head) erro
 			head.Generation)
 	}
 	p.lostParent = &head
+	return nil
+}
+
+// readLostParentRecords returns the entries at the archive's paths in those sections of p.lostParent that a node
+// still has. They restrict the publish, because peers serve them.
+func (p *publication) readLostParentRecords(
+	ctx context.Context, recovery quorum.Recovery,
+) (map[string]catalog.Record, error) {
+	records := map[string]catalog.Record{}
+	if p.lostParent == nil || p.mayBeForged(*p.lostParent) {
+		return records, nil
+	}
+	sections := p.lostParent.Sections
+	err := parallel.ForEachLimited(ctx, 0, sections, func(ctx context.Context, _ int, section index.Section) error {
+		// A failure is the warning below.
+		_ = p.restorer.RestoreIndexObject(ctx, recovery, index.LocateObject(section.Snapshot, section.Generation))
+		return context.Cause(ctx)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, section := range sections {
+		if !p.store.IsComplete(section.Snapshot.SHA256) {
+			p.addWarning("no reachable node has section %q of generation %d, so its packages and dates were not "+
+				"compared with the archive", section.Name, p.lostParent.Generation)
+		} else if err := p.addSnapshotRecords(records, section); err != nil {
+			return nil, fmt.Errorf("read section %q of generation %d: %w", section.Name, p.lostParent.Generation, err)
+		}
+	}
+	return records, nil
+}
+
+// addSnapshotRecords adds the entries of section whose paths the archive has.
+func (p *publication) addSnapshotRecords(records map[string]catalog.Record, section index.Section) error {
+	snapshot, err := p.openBlob(section.Snapshot)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	comparePath := func(file archive.File, target string) int { return strings.Compare(file.Path, target) }
+	for change, err := range index.ReadChanges(snapshot, section.Name) {
+		if err != nil {
+			return err
+		}
+		if _, isFound := slices.BinarySearchFunc(p.source.Files, change.Path, comparePath); isFound {
+			records[change.Path] = catalog.Record{Entry: change.Entry}
+		}
+	}
 	return nil
 }
 

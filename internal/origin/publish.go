@@ -190,6 +190,7 @@ func (p *publication) runStages(ctx context.Context) error {
 	p.explainDeltas(&changeset.Set{})
 	defer notify.SendSignal(p.collectionRequests)
 	generation := Generation{Generation: head.Generation, Time: head.Time, Summary: p.result.ChangeSummary}
+	p.log.AddGap(p.findParentGeneration())
 	if err := p.log.RecordPublish(p.request.ArchiveDirectory, generation, p.omittedPaths); err != nil {
 		p.Logger.Warn("publish log not saved", "error", err)
 	}
@@ -200,6 +201,17 @@ func (p *publication) runStages(ctx context.Context) error {
 			"succeeds: %w", head.Generation, err)
 	}
 	return p.checkCommittedFiles(ctx)
+}
+
+// findParentGeneration returns the highest generation that may precede the acknowledged one.
+func (p *publication) findParentGeneration() uint64 {
+	switch {
+	case p.lostParent != nil:
+		return p.lostParent.Generation
+	case p.committedChange.Generation == p.result.Generation:
+		return p.committedChange.Parent
+	}
+	return p.result.Generation - 1
 }
 
 // isWithdrawalFailure reports whether a withdrawal may have deleted content that the last attempt needed.
@@ -214,7 +226,7 @@ func (p *publication) attemptPublish(ctx context.Context) error {
 	p.rosterSequence = p.states.Roster().Sequence
 	recovery, err := p.synchronizeCatalog(ctx)
 	if p.lostParent = nil; errors.Is(err, errIndexLost) {
-		err, recovery.IsReplicated = p.acceptLostIndex(ctx, recovery.State.Head.Head), false
+		err, recovery.IsReplicated = p.acceptLostIndex(ctx, recovery), false
 	}
 	if err != nil {
 		return err
@@ -236,7 +248,7 @@ func (p *publication) attemptPublish(ctx context.Context) error {
 			return p.wrapRefusal(err)
 		}
 	}
-	return p.commitChanges(ctx, recovery.IsReplicated)
+	return p.commitChanges(ctx, recovery)
 }
 
 func (p *publication) wrapRefusal(cause error) error {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
@@ -58,7 +59,7 @@ func (r *replicaRecords) ReadRecord(name replication.RecordName) ([]byte, error)
 // MergeRecord implements [replication.Source]. It ignores a damaged log or account, which the origin's then replaces.
 func (r *replicaRecords) MergeRecord(name replication.RecordName, content []byte) error {
 	if name == replication.Account {
-		if r.account.MergeCopy(content) == nil {
+		if r.account.MergeCopy(time.Now(), content) == nil {
 			_ = r.account.Save() // The reporter repeats a failed save, and reports it.
 		}
 		return nil
@@ -69,10 +70,10 @@ func (r *replicaRecords) MergeRecord(name replication.RecordName, content []byte
 		return r.mergePublishedEntries(content)
 	}
 	known := r.listPublishes()
-	// A replica can tell only of what another origin has published since this one did.
-	lastOwn, newest := r.log.Content().LastGeneration(), r.directory.states.StateVersion().Generation
+	// A replica can tell only of what another origin has published.
+	own, newest := r.log.Content(), r.directory.states.StateVersion().Generation
 	merged := mergePublishes(known, slices.DeleteFunc(decodePublishes(content), func(copied Generation) bool {
-		return copied.Generation <= lastOwn || copied.Generation > newest
+		return !own.MayOmit(copied.Generation) || copied.Generation > newest
 	}))
 	if slices.EqualFunc(known, merged, isSameGeneration) {
 		return nil

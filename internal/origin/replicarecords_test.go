@@ -41,6 +41,22 @@ func TestCopiedPublishesAreListedButAreNotTheOriginsOwn(t *testing.T) {
 	}
 }
 
+func TestRebuiltOriginTakesThePublishesBeforeItsOwn(t *testing.T) {
+	records := newTestRecords(t)
+	for _, publish := range []struct{ parent, generation uint64 }{{3, 4}, {4, 6}} {
+		records.log.AddGap(publish.parent)
+		testcheck.RequireNoError(t, records.log.RecordPublish("/archive", Generation{Generation: publish.generation}, nil))
+	}
+	records.log = publishlog.Load(records.directory.joinPath(publishLogFileName))
+	copied, err := json.Marshal([]Generation{{Generation: 5}, {Generation: 3}, {Generation: 1}})
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, records.MergeRecord(replication.PublishLog, copied))
+	expected := []Generation{{Generation: 6}, {Generation: 4}, {Generation: 3}, {Generation: 1}}
+	if actual := records.listPublishes(); !slices.EqualFunc(actual, expected, isSameGeneration) {
+		t.Errorf("expected the publishes %+v, actual %+v", expected, actual)
+	}
+}
+
 func TestOnlyAnOriginThatNeverPublishedTakesPublishedEntriesFromAReplica(t *testing.T) {
 	records := newTestRecords(t)
 	published, forged := index.Hash{1}, index.Hash{2}

@@ -3,6 +3,6 @@
 - **Found by:** the model tester `core2`.
 - **Symptom:** `generations` listed 100 invented publishes.
 - **Cause:** Every origin merged a replica's whole log.
-- **Fix:** It takes only the generations between its own last publish and the head.
+- **Fix:** It takes only the generations up to the head that [another origin may have published](rebuilt-origin-dropped-history.md).
 - **Cost:** None.
 - **Test:** `replica-cannot-add-to-publish-history.py`.

@@ -7,4 +7,4 @@
 | `second-voter-can-be-replaced.py` | It accepted either `replace-tracker` or `remove-tracker`. The first is now required, and the second with `--remove`. | Both work. |
 | `TestCheckVoterChange` | Added cases with even numbers of voters. | One of them may be removed. |
 | `theft-recovery-survives-unusable-head.py` | The first recovery must succeed; the script allowed a second with both `--discard` flags. Its TLS client moved to `lib/quorum.py`. | The guide names one recovery. |
-| `reverted-clocks-never-corrupt-files.py`, `second-theft-recovery-outranks-thief.py` | Added `--unique-numbers` and `--lost-record-order`, with failure markers. The other cases assert what they did. | Each shows an open bug. |
+| `reverted-clocks-never-corrupt-files.py`, `second-theft-recovery-outranks-thief.py` | Added `--unique-numbers` and `--lost-record-order`, with failure markers. That of `--unique-numbers` is `expected-failure`. The other cases assert what they did. | Each shows an open bug. |

@@ -8,7 +8,7 @@ Expected: the returning peer serves each package's own bytes or refuses it, and 
 With --unique-numbers, no number may repeat with reverted clocks either.
 """
 # variants: --unique-numbers
-# intermittent-failure --unique-numbers: the new package starts \d+ piece numbers after the lost ones
+# expected-failure --unique-numbers: the new package starts \d+ piece numbers after the lost ones
 from lib import IS_CONTROL
 import re
 import sys

@@ -15,6 +15,9 @@ import (
 // maxCopySize limits the uncompressed form of a copy. It holds maxReporterCount cursors.
 const maxCopySize = 256 << 20
 
+// maxCopyLead is how far the hours of a copy may be ahead of the clock. Later ones would expire the real ones.
+const maxCopyLead = 24 * time.Hour
+
 // accountCopy is the form in which the replicas keep the account: JSON, compressed with gzip.
 type accountCopy struct {
 	Hours   map[hourNumber]*Period `json:"hours"`
@@ -40,7 +43,7 @@ func (a *Account) EncodeCopy() ([]byte, error) {
 
 // MergeCopy adds what a result of [Account.EncodeCopy] has and the account lacks. Of an hour that both have, it keeps
 // the version with more bytes, so that no report counts twice, however often copies are merged.
-func (a *Account) MergeCopy(compressed []byte) error {
+func (a *Account) MergeCopy(now time.Time, compressed []byte) error {
 	var copied accountCopy
 	reader, err := gzip.NewReader(bytes.NewReader(compressed))
 	var encoded []byte
@@ -62,6 +65,9 @@ func (a *Account) MergeCopy(compressed []byte) error {
 		total = copiedTotal
 	}
 	for number, period := range copied.Hours {
+		if number > findHour(now.Add(maxCopyLead)) {
+			continue
+		}
 		if own := a.hours[number]; own == nil || period.sumBytes() > own.sumBytes() {
 			a.hours[number], a.unsaved.hours[number] = period, true
 		}

@@ -20,7 +20,7 @@ func TestMergedCopyRestoresTheHistoryAndCountsNoReportTwice(t *testing.T) {
 	laterTime := startTime.Add(time.Hour)
 	rebuilt.AddReports(laterTime, largeSwarm, []*trackerpb.RelayedUsageReport{newReport(2, 1, 20)})
 	for range 2 {
-		testcheck.RequireNoError(t, rebuilt.MergeCopy(copied))
+		testcheck.RequireNoError(t, rebuilt.MergeCopy(laterTime, copied))
 		rebuilt = saveAndReopen(t, rebuilt)
 		rebuilt.AddReports(laterTime, largeSwarm, repeated)
 		total, hours := rebuilt.Total(), rebuilt.ListHours(time.Time{})
@@ -28,7 +28,7 @@ func TestMergedCopyRestoresTheHistoryAndCountsNoReportTwice(t *testing.T) {
 			t.Fatalf("expected 1020 bytes, 510 from the mirror, in 2 hours; actual %+v in %d", total, len(hours))
 		}
 	}
-	if rebuilt.MergeCopy(copied[:len(copied)/2]) == nil {
+	if rebuilt.MergeCopy(laterTime, copied[:len(copied)/2]) == nil {
 		t.Error("expected an error for a truncated copy")
 	}
 }

@@ -4,6 +4,7 @@ package publishlog
 import (
 	"encoding/json"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,14 @@ type Content struct {
 	Generations []Generation `json:"generations"`
 	// OmittedPaths holds a path for each withdrawn hash that the archive had at the last publish.
 	OmittedPaths map[index.Hash]string `json:"omitted_paths,omitempty"`
+	// Gaps has the newest first.
+	Gaps []Gap `json:"gaps,omitempty"`
+}
+
+// Gap is a range of generations before a logged publish, which another origin may have published.
+type Gap struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
 }
 
 // Load returns an empty log if the file at path is missing or damaged.
@@ -74,14 +83,32 @@ func (c *Content) FindGenerationOf(directory string) uint64 {
 	return c.LastGeneration()
 }
 
+// MayOmit reports whether another origin may have published generation.
+func (c *Content) MayOmit(generation uint64) bool {
+	return generation > c.LastGeneration() ||
+		slices.ContainsFunc(c.Gaps, func(gap Gap) bool { return gap.First <= generation && generation <= gap.Last })
+}
+
+// AddGap notes the generations after the last logged one, up to parent, that of the next [Log.RecordPublish].
+// That call saves them.
+func (l *Log) AddGap(parent uint64) {
+	content := *l.Content()
+	if parent > content.LastGeneration() {
+		gap := Gap{First: content.LastGeneration() + 1, Last: parent}
+		content.Gaps = append([]Gap{gap}, content.Gaps[:min(len(content.Gaps), MaxLength-1)]...)
+		l.content.Store(&content)
+	}
+}
+
 // RecordPublish adds generation unless it is already the newest. Calls must not overlap.
 func (l *Log) RecordPublish(archiveDirectory string, generation Generation, omitted map[index.Hash]string) error {
 	generations := l.Content().Generations
 	if len(generations) == 0 || generations[0].Generation != generation.Generation {
 		generations = append([]Generation{generation}, generations[:min(len(generations), MaxLength-1)]...)
 	}
-	return l.saveContent(
-		Content{ArchiveDirectory: archiveDirectory, Generations: generations, OmittedPaths: omitted})
+	return l.saveContent(Content{
+		ArchiveDirectory: archiveDirectory, Generations: generations, OmittedPaths: omitted, Gaps: l.Content().Gaps,
+	})
 }
 
 // SaveArchiveDirectory replaces only the directory.

@@ -150,7 +150,7 @@ func TestWithdrawnFileIsRestoredOnlyAfterTheUndo(t *testing.T) {
 	}
 }
 
-func TestRestoreFromReplicasUpdatesTheLostFiles(t *testing.T) {
+func TestRestoreFromReplicasFetchesOnlyWhatAReplicaHas(t *testing.T) {
 	f := newFixture(t)
 	f.CommitGeneration(map[string]string{"archived": "1", "replicated": "2"})
 	f.loseContents("1", "2")
