@@ -7,3 +7,4 @@
 | `transfer/start-in-large-swarm-queries-few-mirrors.py` | The tracker has 2,010 mock peers instead of 410. | It relied on the inflated estimate of the swarm's size. |
 | `healthy-mirror-precedes-origin.py`, `long-round-trip-causes-few-duplicates.py`, `slow-receiver-does-not-slow-others.py` | They share `lib/delayline.py`. | Each had a copy. No limit or workload changed. |
 | `each-suite-gets-usable-delta.py`, `restore-does-not-serve-expired-withdrawal.py`, `chroot-installation-obeys-overrides.py`, `rebuilt-origin-withdraws-late-delta.py`, `uncommitted-publish-frees-replica-space.py` | Each has new variants. | The existing cases are unchanged. |
+| `delta/truncated-prepared-delta-is-rebuilt.py --late` | It requires one built delta, instead of one that is built or pending. | It counted the same delta as both, and so failed with every release. |

@@ -8,7 +8,7 @@ Expected: the publish adds the delta or reports it as pending. In the control on
 from lib import IS_CONTROL
 import os
 from lib.check import run_check
-from lib.delta import publish_packages, start_mirrored_cluster
+from lib.delta import IS_LATE, publish_packages, start_mirrored_cluster
 from lib.package import build_version
 
 
@@ -19,7 +19,8 @@ def check_promise():
         cluster.origin.run_command("prepare-deltas", new_package.file_path)
         os.truncate(cluster.origin.state_directory / f"deltas/{new_package.sha256}-{old_package.sha256}", int(IS_CONTROL))
         result = publish_packages(cluster, [new_package])
-        delta_count = result["delta_count"] + result["pending_delta_count"]
+        # With --late, delta_count includes the pending delta, whose build has ended.
+        delta_count = result["delta_count"] + (0 if IS_LATE else result["pending_delta_count"])
         return delta_count == 1, f"published and pending deltas: {delta_count}"
 
 
