@@ -139,7 +139,8 @@ func TestDecompressReadsTheOutputOfEachCompressor(t *testing.T) {
 func FuzzReadersReturnOnlyLocalPaths(f *testing.F) {
 	for _, seed := range []string{
 		packagesText[80_022:], releaseText, inReleaseText, "Directory: a\nChecksums-Sha256:\n " + hexHash + " 1 b",
-		"Status: a b c",
+		"Status: a b c", "Directory: /../a\nChecksums-Sha256:\n " + hexHash + " 1 b",
+		"Package: a\nFilename: /../a\nSize: 1\n\nPackage: b\nFilename: //b\nSize: -1\n\nno colon",
 	} {
 		f.Add(seed)
 	}
@@ -147,7 +148,11 @@ func FuzzReadersReturnOnlyLocalPaths(f *testing.F) {
 		_, _ = collectAll(ReadInstalled, text)
 		files, _ := collectAll(IndexReader{}.ReadSources, text)
 		packages, _ := collectAll(ReadPackages, text)
-		for _, listed := range packages {
+		tolerantReader := IndexReader{OnDefect: func(error) {}}
+		tolerantFiles, _ := collectAll(tolerantReader.ReadSources, text)
+		tolerantPackages, _ := collectAll(tolerantReader.ReadPackages, text)
+		files = append(files, tolerantFiles...)
+		for _, listed := range append(packages, tolerantPackages...) {
 			files = append(files, listed.File)
 		}
 		if release, err := ReadRelease(strings.NewReader(text)); err == nil {
