@@ -16,8 +16,11 @@ archive's owner to an archive that its operator cannot repair.
 | Keep every live pool file while a suite has no record | Not built. Nothing would be retired while that suite's upstream is absent. |
 | **The records, rebuilt from the generation when their release file differs** | Chosen. The rebuild is the download's own code, with the origin's store as the source. |
 
-The generation's release must verify with the keyring and be a successor of the record. Otherwise a thief's forged
-release would enter the record before the theft is noticed, and the recovery would publish it again.
+To enter the record, the generation's release must verify with the keyring and be a successor of the record. Otherwise
+a thief's forged release would enter it before the theft is noticed, and the recovery would publish it again.
+The first version dropped such a release, which was wrong: after a key change, a restore then removed the suite or
+published an older record over it. It now stays in the generation, and is held only in memory, for as long as a trusted
+generation has it. Restoring the origin's Date check instead (not built) would have blocked every other suite.
 A published file that the store lacks delays the other suites while a source may have it, and for at least an hour,
 because a replica may be down. Suites whose next releases are complete then advance together.
 

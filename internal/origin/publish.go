@@ -317,6 +317,7 @@ func (p *publication) importArchive(ctx context.Context) (*archive.Archive, map[
 	source, err := archive.Read(ctx, p.request.ArchiveDirectory, archive.Options{
 		Contents: p.importer, Cache: p.hashCache, Keyring: p.request.Keyring, KeyringContent: p.request.KeyringContent,
 		Listings: &p.listingCache, OnIndex: encoder.StartIndex, IsPartial: p.request.IsPartial,
+		IsOmitted: p.follower.IsOmitted,
 		ReadClockRange: func() (earliest, latest time.Time, clockNote string) {
 			clock := p.readClockRange()
 			return clock.Earliest, clock.Latest, clock.Note

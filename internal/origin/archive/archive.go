@@ -68,6 +68,8 @@ type Options struct {
 	// IsPartial omits each listed index that has no form on disk, and each package that is absent or has an unusable
 	// entry, instead of refusing the archive.
 	IsPartial bool
+	// IsOmitted, unless nil, makes a partial archive omit an index's entry although a file has its path.
+	IsOmitted func(indexPath, filePath string) bool
 	// ReadClockRange returns two times at which each signature must be valid, and a suffix for the error.
 	ReadClockRange func() (earliest, latest time.Time, clockNote string)
 	// OnIndex is called concurrently for each uncompressed apt index, once it is imported.

@@ -57,7 +57,8 @@ func (r *reader) checkPoolFiles(ctx context.Context, content io.Reader, listingP
 	}
 	readErr := ReadPoolFiles(content, listingPath, onDefect, func(listed debian.File, section string) error {
 		if r.IsPartial {
-			if _, isOnDisk := r.tree.Find(listed.Path); !isOnDisk {
+			_, isOnDisk := r.tree.Find(listed.Path)
+			if !isOnDisk || r.IsOmitted != nil && r.IsOmitted(listingPath, listed.Path) {
 				return nil
 			}
 		}

@@ -46,6 +46,8 @@ type releaseCopy struct {
 	defects []string
 	// unusableForms stay stored, so that a further attempt does not download them again.
 	unusableForms fileSet
+	// hasAbsentForms is set if the source lacks a form of an index, and has another.
+	hasAbsentForms bool
 }
 
 func isOmissible(err error) bool {
@@ -65,6 +67,9 @@ func (f *Follower) downloadRelease(ctx context.Context, s *suite, release *signe
 		return err
 	})
 	if err := c.copyIndexes(ctx); err != nil {
+		return nil, err
+	}
+	if err := c.omitOversizedFiles(); err != nil {
 		return nil, err
 	}
 	f.setPendingFiles(s, c.files, len(c.failures) == 0)
@@ -142,16 +147,17 @@ func (c *releaseCopy) copyIndex(ctx context.Context, _ int, selected *aptIndex) 
 			return err
 		}
 		// The publish reads the first form, and no other.
-		if !hasForm {
-			if err := c.readIndex(selected, form.Path, name); err != nil {
-				if defect = fmt.Errorf("%s: %w", form.Path, err); c.objects.removeIfCorrupt(name) {
-					return defect
-				}
-				c.filesMutex.Lock()
-				c.unusableForms[form.Path] = name
-				c.filesMutex.Unlock()
-				continue
+		if err = c.objects.checkSize(name, form.Size); err == nil && !hasForm {
+			err = c.readIndex(selected, form.Path, name)
+		}
+		if err != nil {
+			if defect = fmt.Errorf("%s: %w", form.Path, err); c.objects.removeIfCorrupt(name) {
+				return defect
 			}
+			c.filesMutex.Lock()
+			c.unusableForms[form.Path] = name
+			c.filesMutex.Unlock()
+			continue
 		}
 		hasForm = true
 		c.filesMutex.Lock()
@@ -162,6 +168,7 @@ func (c *releaseCopy) copyIndex(ctx context.Context, _ int, selected *aptIndex) 
 	defer c.filesMutex.Unlock()
 	switch isAbsent := errors.Is(failure, mirror.ErrNotFound); {
 	case hasForm:
+		c.hasAbsentForms = c.hasAbsentForms || failure != nil
 	case defect != nil && (failure == nil || isAbsent):
 		c.defects = append(c.defects, defect.Error())
 	case selected.isRequired || !isAbsent:
@@ -251,7 +258,7 @@ func (c *releaseCopy) listMissingFiles() (missingFiles []debian.File, missingByt
 
 // copyPoolFiles continues after a file that the source lacks, so that the next attempt needs only those.
 func (c *releaseCopy) copyPoolFiles(ctx context.Context, missingFiles []debian.File, onFileEnd func(size int64)) error {
-	return parallel.ForEachLimited(ctx, maxDownloadCount, missingFiles,
+	err := parallel.ForEachLimited(ctx, maxDownloadCount, missingFiles,
 		func(ctx context.Context, _ int, file debian.File) error {
 			defer onFileEnd(file.Size)
 			name, _ := formatObjectName(file)
@@ -265,6 +272,46 @@ func (c *releaseCopy) copyPoolFiles(ctx context.Context, missingFiles []debian.F
 			c.failures[file.Path] = err
 			return nil
 		})
+	if err != nil {
+		return err
+	}
+	return c.omitWrongSizes()
+}
+
+// omitWrongSizes omits each entry whose object has the listed hash and another size.
+func (c *releaseCopy) omitWrongSizes() error {
+	for filePath, file := range c.poolFiles {
+		name, isUsable := c.files[filePath]
+		if !isUsable {
+			continue
+		}
+		if err := c.objects.checkSize(name, file.Size); err != nil {
+			err = fmt.Errorf("%s: %w", filePath, err)
+			if c.objects.removeIfCorrupt(name) || !c.objects.hasObject(name) {
+				return err
+			}
+			delete(c.files, filePath)
+			c.defects = append(c.defects, err.Error())
+		}
+	}
+	return nil
+}
+
+// omitOversizedFiles omits each entry that is larger than the file system, so that it does not block the others.
+func (c *releaseCopy) omitOversizedFiles() error {
+	space, err := durable.ReadSpace(string(c.objects))
+	if err != nil {
+		return err
+	}
+	for filePath, file := range c.poolFiles {
+		if space.TotalBytes > 0 && file.Size > space.TotalBytes {
+			delete(c.files, filePath)
+			delete(c.poolFiles, filePath)
+			c.defects = append(c.defects, fmt.Sprintf("%s: the listed size %d exceeds the file system's %d bytes",
+				filePath, file.Size, space.TotalBytes))
+		}
+	}
+	return nil
 }
 
 // reserveSpace requires room for missingBytes and for the origin's copy of the new files, beside the room that the

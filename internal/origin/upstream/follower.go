@@ -59,6 +59,8 @@ type Follower struct {
 	// needsPublish is set from the start, and from each request, until a publish begins that then succeeds.
 	needsPublish    atomic.Bool
 	publishRequests chan struct{}
+	// linkedFiles has the files of each suite in archive/. It is nil before the first publish.
+	linkedFiles atomic.Pointer[[]fileSet]
 
 	// spaceMutex is held from a check of the free space until its reservation.
 	spaceMutex sync.Mutex
@@ -83,17 +85,25 @@ type suite struct {
 	// restoreStartTime is when the origin was first found to lack a published file of the suite, or nil.
 	restoreStartTime atomic.Pointer[time.Time]
 
-	// Only the goroutine that follows the suite uses the next four fields.
+	// Only the goroutine that follows the suite uses the next six fields.
 
 	// isConfirmed is set once this process, and so its selection, has published the record.
 	isConfirmed  bool
 	failureTimes failureTimes
+	// outageStartTime is the start of the first attempt that has not updated failureTimes, or zero.
+	outageStartTime time.Time
+	// hasAbsentForms is set if the upstream has delivered only some of the compressed forms of an index.
+	hasAbsentForms bool
 	// omissionRetryTime is when the record's omitted files are requested again, after omissionRetryCount attempts.
 	omissionRetryTime  time.Time
 	omissionRetryCount int
 
 	// record is written with publishMutex, retentionMutex and mutex, and read with any of them.
 	record suiteRecord
+	// unverifiedRecord is the generation's release if that may not enter record, as after a change of the upstream's
+	// key. It is never saved, and applies only while the generation has it. It is written with publishMutex and
+	// retentionMutex.
+	unverifiedRecord suiteRecord
 	// completeFiles is the release of the running or last publish, unless that has succeeded. publishMutex guards it.
 	completeFiles fileSet
 
@@ -139,7 +149,7 @@ func Open(config Config) (*Follower, error) {
 			config.Logger.Warn("record of the suite is unreadable and is rebuilt", "suite", name, "error", err)
 		}
 		if s.record.releaseNames == (releaseNames{}) {
-			s.record.releaseNames = f.readPublishedNames(s)
+			f.migrateRecord(s)
 		}
 		f.suites = append(f.suites, s)
 	}
@@ -186,6 +196,10 @@ func (f *Follower) followSuite(ctx context.Context, s *suite) {
 
 // updateSuite publishes the upstream's release of s, unless that is published already.
 func (f *Follower) updateSuite(ctx context.Context, s *suite) error {
+	startTime := time.Now()
+	if s.outageStartTime.IsZero() {
+		s.outageStartTime = startTime
+	}
 	release, err := f.fetchRelease(ctx, s.name)
 	if err != nil {
 		return err
@@ -203,14 +217,18 @@ func (f *Follower) updateSuite(ctx context.Context, s *suite) error {
 		isPublished = isPublished && published.Files[filePath] == computeObjectName(content)
 	}
 	isPublished = isPublished && f.objects.hasObjects(published.Files)
-	if isPublished && (len(published.OmittedPaths) == 0 || time.Now().Before(s.omissionRetryTime)) {
+	isComplete := len(published.OmittedPaths) == 0 && !s.hasAbsentForms
+	if isPublished && (isComplete || time.Now().Before(s.omissionRetryTime)) {
+		s.failureTimes = nil
 		return nil
 	}
 	next, err := f.downloadRelease(ctx, s, release)
 	if err != nil {
 		return err
 	}
-	s.failureTimes = s.failureTimes.update(next.failures, time.Now())
+	s.failureTimes.excludeOutage(startTime.Sub(s.outageStartTime))
+	s.failureTimes, s.outageStartTime = s.failureTimes.update(next.failures, time.Now()), time.Time{}
+	s.hasAbsentForms = next.hasAbsentForms
 	if isPublished && maps.Equal(next.record.Files, published.Files) {
 		s.unpublishedBytes.Store(0)
 	} else if err := f.publishSuite(ctx, s, next); err != nil {

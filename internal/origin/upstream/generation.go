@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -85,12 +86,9 @@ func (f *Follower) describeAbsence(s *suite, filePath string) error {
 	return fmt.Errorf("%s: %w", filePath, cause)
 }
 
-// readPublishedRelease returns the release of s in the generation, or nil if it has none that may replace the
-// record's. The caller holds publishMutex.
-func (f *Follower) readPublishedRelease(s *suite) (*signedRelease, error) {
-	if filePath, name := f.findPublishedRelease(s); name == "" || name == s.record.Files[filePath] {
-		return nil, nil
-	}
+// readPublishedRelease returns the release of s in the generation, or nil if that is lost or malformed, or if the
+// record's release replaces it. isVerified is set if it may enter the record. The caller holds publishMutex.
+func (f *Follower) readPublishedRelease(s *suite) (_ *signedRelease, isVerified bool, _ error) {
 	release, message, signature, err := readSignedMessage(s.name, func(filePath string) (io.ReadCloser, error) {
 		contentHash, _ := f.config.Origin.LookupFile(filePath)
 		if content, err := f.config.Origin.OpenContent(contentHash); err == nil {
@@ -99,20 +97,32 @@ func (f *Follower) readPublishedRelease(s *suite) (*signedRelease, error) {
 		return nil, f.describeAbsence(s, filePath)
 	})
 	if errors.Is(err, errRestoring) {
-		return nil, err
-	}
-	// The swarm's key does not decide what serve keeps, because the records recover from a theft of that key.
-	if err == nil {
-		err = f.verifyRelease(release, message, signature)
+		return nil, false, err
 	}
 	if err == nil {
-		_, err = s.record.checkSuccessor(suiteRecord{releaseNames: release.names, Date: release.Date}, s.name)
+		err = release.parseMessage(message)
+		for filePath, content := range release.contents {
+			if contentHash, _ := f.config.Origin.LookupFile(filePath); contentHash != sha256.Sum256(content) {
+				err = fmt.Errorf("%s: %w", filePath, errWrongContent)
+			}
+		}
 	}
 	if err != nil {
 		f.config.Logger.Warn("the generation's release is not kept", "suite", s.name, "error", err)
-		return nil, nil
+		return nil, false, nil
 	}
-	return release, nil
+	published := suiteRecord{releaseNames: release.names, Date: release.Date}
+	if _, err = s.record.checkSuccessor(published, s.name); err == nil {
+		// The swarm's key does not decide what the records have, because they recover from a theft of that key.
+		err = f.verifySignature(message, signature)
+	} else if _, reverseErr := published.checkSuccessor(s.record, s.name); reverseErr == nil {
+		f.config.Logger.Warn("the generation's release is not kept", "suite", s.name, "error", err)
+		return nil, false, nil
+	}
+	if err != nil {
+		f.config.Logger.Warn("the generation's release is kept, but not recorded", "suite", s.name, "error", err)
+	}
+	return release, err == nil, nil
 }
 
 // findPublishedRelease returns the release file of s in the generation, or empty values.
@@ -126,35 +136,63 @@ func (f *Follower) findPublishedRelease(s *suite) (string, objectName) {
 	return "", ""
 }
 
-// adoptPublishedRelease makes the generation's release of s its record. The caller holds publishMutex.
-func (f *Follower) adoptPublishedRelease(ctx context.Context, s *suite) error {
-	release, err := f.readPublishedRelease(s)
+// adoptPublishedRelease returns the published release of s, which becomes its record if it is verified. With
+// errRestoring, the result has the names and the date of that release, if its release file is stored. The caller
+// holds publishMutex.
+func (f *Follower) adoptPublishedRelease(ctx context.Context, s *suite) (suiteRecord, error) {
+	releasePath, releaseName := f.findPublishedRelease(s)
+	if releaseName != "" && releaseName == s.unverifiedRecord.Files[releasePath] {
+		return s.unverifiedRecord, nil
+	}
+	f.setUnverifiedRecord(s, suiteRecord{})
+	if releaseName == "" || releaseName == s.record.Files[releasePath] {
+		return s.record, nil
+	}
+	release, isVerified, err := f.readPublishedRelease(s)
 	if release == nil {
-		return err
+		return s.record, err
 	}
 	if _, err := f.config.Selection.selectIndexes(release); err != nil {
-		return nil //nolint:nilerr // Nothing of the release is selected, which the suite's own check reports.
+		return s.record, nil //nolint:nilerr // Nothing of the release is selected, which the suite's own check reports.
 	}
 	s.adoptionMutex.Lock()
 	defer s.adoptionMutex.Unlock()
+	record, err := f.copyPublishedRelease(ctx, s, release)
+	if err != nil {
+		return suiteRecord{releaseNames: release.names, Date: release.Date, OmittedPaths: s.record.OmittedPaths}, err
+	}
+	if !isVerified {
+		f.setUnverifiedRecord(s, record)
+		return record, nil
+	}
+	f.config.Logger.Info("rebuilt the record of the suite from the generation", "suite", s.name)
+	return record, f.saveRecord(s, record)
+}
+
+// copyPublishedRelease copies the files of release from the origin's store. The caller holds s.adoptionMutex.
+func (f *Follower) copyPublishedRelease(ctx context.Context, s *suite, release *signedRelease) (suiteRecord, error) {
 	c := f.newReleaseCopy(s, release, func(_ context.Context, name objectName, _ int64, paths ...string) error {
-		if isStored, err := f.copyFromStore(paths[len(paths)-1], name); isStored || err != nil {
+		filePath := paths[len(paths)-1]
+		liveHash, isLive := f.config.Origin.LookupFile(filePath)
+		if listedHash, err := index.ParseHash(string(name)); err == nil && isLive && liveHash != listedHash {
+			return fmt.Errorf("%s: %w", filePath, errWrongContent) // The file is that of another suite.
+		}
+		if isStored, err := f.copyFromStore(filePath, name); isStored || err != nil {
 			return err
 		}
-		return f.describeAbsence(s, paths[len(paths)-1])
+		return f.describeAbsence(s, filePath)
 	})
 	if err := c.copyIndexes(ctx); err != nil {
-		return err
+		return suiteRecord{}, err
 	}
 	for _, name := range c.files {
 		f.protectObject(s, name)
 	}
 	missingFiles, _ := c.listMissingFiles()
 	if err := c.copyPoolFiles(ctx, missingFiles, func(int64) {}); err != nil {
-		return err
+		return suiteRecord{}, err
 	}
-	f.config.Logger.Info("rebuilt the record of the suite from the generation", "suite", s.name)
-	return f.saveRecord(s, c.buildCandidate().record)
+	return c.buildCandidate().record, nil
 }
 
 // listStoredFiles returns those of files, a release of s, whose objects exist or can be copied from the store. It

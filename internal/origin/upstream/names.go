@@ -2,11 +2,8 @@ package upstream
 
 import (
 	"fmt"
-	"os"
 	"path"
 	"time"
-
-	"pkgswarm/internal/format/debian"
 )
 
 // releaseNames has the fields of a release that name its suite.
@@ -21,6 +18,8 @@ type nameMatch int
 
 const (
 	noMatch nameMatch = iota
+	// parentMatch is the name "a" for the directory "a/updates". apt accepts it, but the suite "a" has it too.
+	parentMatch
 	codenameMatch
 	suiteMatch
 )
@@ -29,13 +28,14 @@ func (n releaseNames) String() string {
 	return fmt.Sprintf("Suite %q and Codename %q", n.Suite, n.Codename)
 }
 
-// matchDirectory accepts "a" for the directory "a/updates", as apt does.
 func (n releaseNames) matchDirectory(suiteName string) nameMatch {
 	switch parentName := path.Dir(suiteName); {
-	case n.Suite == suiteName || n.Suite == parentName:
+	case n.Suite == suiteName:
 		return suiteMatch
-	case n.Codename == suiteName || n.Codename == parentName:
+	case n.Codename == suiteName:
 		return codenameMatch
+	case n.Suite == parentName || n.Codename == parentName:
+		return parentMatch
 	default:
 		return noMatch
 	}
@@ -50,12 +50,13 @@ func (n releaseNames) describeMismatch(suiteName string) string {
 }
 
 // checkSuccessor returns an error unless next may replace r in the directory suiteName. isCorrection is set if next
-// names the directory better than r, which was then another suite's release, so that the dates do not compare.
+// names the directory itself, and better than r, which was then another suite's release, so that the dates do not
+// compare.
 func (r suiteRecord) checkSuccessor(next suiteRecord, suiteName string) (isCorrection bool, err error) {
 	if r.releaseNames != (releaseNames{}) {
 		match, nextMatch := r.matchDirectory(suiteName), next.matchDirectory(suiteName)
 		hasEqualField := r.Suite != "" && r.Suite == next.Suite || r.Codename != "" && r.Codename == next.Codename
-		if nextMatch > match {
+		if nextMatch > max(match, parentMatch) {
 			return true, nil
 		}
 		if nextMatch < match || !hasEqualField {
@@ -68,20 +69,4 @@ func (r suiteRecord) checkSuccessor(next suiteRecord, suiteName string) (isCorre
 			next.Date.Format(time.RFC1123), r.Date.Format(time.RFC1123))
 	}
 	return false, nil
-}
-
-// readPublishedNames returns the names in the stored release file of s, which the records of release 0.3.0 lack.
-func (f *Follower) readPublishedNames(s *suite) releaseNames {
-	for _, fileName := range []string{"InRelease", "Release"} {
-		name, isListed := s.record.Files[path.Join(debian.DistsDirectory, s.name, fileName)]
-		if !isListed || f.objects.removeIfCorrupt(name) {
-			continue
-		}
-		if file, err := os.Open(f.objects.formatPath(name)); err == nil {
-			identity, _ := debian.ReadReleaseIdentity(file)
-			file.Close()
-			return releaseNames{identity.Suite, identity.Codename}
-		}
-	}
-	return releaseNames{}
 }

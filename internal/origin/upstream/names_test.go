@@ -26,6 +26,12 @@ func TestReleaseReplacesOnlyOneOfItsSuiteOrOneThatNamesTheDirectoryWorse(t *test
 		{"stable", newRecord("stable", "one", 2), newRecord("stable", "one", 1), "refused"},
 		{"stable", newRecord("stable", "one", 1), newRecord("", "", 2), "refused"},
 		{"one/updates", newRecord("stable", "one", 1), newRecord("oldstable", "one", 2), "accepted"},
+		{"one/updates", newRecord("stable", "one", 1), newRecord("stable", "two", 2), "refused"},
+		{"one/updates", newRecord("security", "one/updates", 2), newRecord("one", "one", 1), "refused"},
+		{"one/updates", newRecord("security", "two", 2), newRecord("one", "one", 1), "refused"},
+		{"one/updates", newRecord("one/updates", "one", 1), newRecord("one", "one", 2), "refused"},
+		{"one/updates", newRecord("one", "one", 2), newRecord("security", "one/updates", 1), "corrected"},
+		{"a/7.0", newRecord("a", "a/7.0", 1), newRecord("a", "a/8.0", 2), "refused"},
 	} {
 		actual := "accepted"
 		if isCorrection, err := test.published.checkSuccessor(test.next, test.directory); err != nil {

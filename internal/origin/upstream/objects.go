@@ -95,6 +95,15 @@ func (d objectDirectory) writeObject(name objectName, content io.Reader, size in
 	})
 }
 
+// checkSize returns an error unless the object has listedSize bytes.
+func (d objectDirectory) checkSize(name objectName, listedSize int64) error {
+	info, err := os.Lstat(d.formatPath(name))
+	if err == nil && info.Size() != listedSize {
+		return fmt.Errorf("the file has %d bytes, but the listed size is %d", info.Size(), listedSize)
+	}
+	return err
+}
+
 // removeIfCorrupt reports whether it has removed the object.
 func (d objectDirectory) removeIfCorrupt(name objectName) bool {
 	file, err := os.Open(d.formatPath(name))

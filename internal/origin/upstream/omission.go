@@ -17,7 +17,8 @@ const omissionDelay = time.Hour
 type candidate struct {
 	record suiteRecord
 	// failures maps each of record.OmittedPaths to its cause.
-	failures map[string]error
+	failures       map[string]error
+	hasAbsentForms bool
 }
 
 func (c *releaseCopy) buildCandidate() *candidate {
@@ -33,7 +34,7 @@ func (c *releaseCopy) buildCandidate() *candidate {
 		record.Omission = fmt.Sprintf("the swarm omits %d of the release's files, which apt takes from the upstream: "+
 			"%.500s", len(causes), causes[0])
 	}
-	return &candidate{record: record, failures: c.failures}
+	return &candidate{record: record, failures: c.failures, hasAbsentForms: c.hasAbsentForms}
 }
 
 // failureTimes maps each path that the upstream has not delivered to the time of its first failure.
@@ -48,6 +49,13 @@ func (t failureTimes) update(failures map[string]error, now time.Time) failureTi
 		}
 	}
 	return updated
+}
+
+// excludeOutage advances each time by duration, during which no file was requested.
+func (t failureTimes) excludeOutage(duration time.Duration) {
+	for filePath, failureTime := range t {
+		t[filePath] = failureTime.Add(duration)
+	}
 }
 
 // checkOmissions returns an error while c must wait for a file. published is nil before a suite's first publication,

@@ -38,6 +38,23 @@ func TestReleaseWaitsAnHourForAFileThatThePublishedOneDoesNotOmit(t *testing.T) 
 	}
 }
 
+func TestOutageDoesNotCountTowardTheOmissionDelay(t *testing.T) {
+	const absentPath, outageDuration = "pool/absent.deb", 3 * time.Hour
+	next := candidate{
+		record:   suiteRecord{Files: fileSet{"dists/s/main/Packages.xz": ""}, OmittedPaths: []string{absentPath}},
+		failures: map[string]error{absentPath: mirror.ErrNotFound},
+	}
+	startTime := time.Unix(1e9, 0)
+	times := failureTimes{}.update(next.failures, startTime)
+	times.excludeOutage(outageDuration)
+	for duration, isExpected := range map[time.Duration]bool{time.Hour - time.Second: false, time.Hour: true} {
+		err := next.checkOmissions(&suiteRecord{}, times, startTime.Add(outageDuration+duration))
+		if (err == nil) != isExpected {
+			t.Errorf("%s after the outage: publishable: expected %t, actual error %v", duration, isExpected, err)
+		}
+	}
+}
+
 func TestReleaseWithoutAnyPackageIndexIsNeverPublished(t *testing.T) {
 	const indexPath = "dists/s/main/Packages"
 	next := candidate{

@@ -64,13 +64,17 @@ func (f *Follower) publishSuite(ctx context.Context, s *suite, next *candidate) 
 	if err := f.config.Origin.Synchronize(ctx); err != nil {
 		return err
 	}
-	published := &s.record
-	if err := f.adoptPublishedRelease(ctx, s); err != nil && !errors.Is(err, errRestoring) {
-		return err
-	} else if err == nil && s.record.Files == nil {
+	record, err := f.adoptPublishedRelease(ctx, s)
+	published := &record
+	switch {
+	case err == nil && record.Files == nil:
 		published = nil
+	case err != nil && !errors.Is(err, errRestoring):
+		return err
+	case err != nil && record.releaseNames == (releaseNames{}) && next.record.describeMismatch(s.name) != "":
+		return fmt.Errorf("%s, and the published names are unknown: %w", next.record.describeMismatch(s.name), err)
 	}
-	isCorrection, err := s.record.checkSuccessor(next.record, s.name)
+	isCorrection, err := record.checkSuccessor(next.record, s.name)
 	if err != nil {
 		return err
 	}
@@ -102,8 +106,9 @@ func (f *Follower) publishSuite(ctx context.Context, s *suite, next *candidate) 
 // listRetainedFiles returns the files with which s stays in the generation while another suite changes. isRecord is
 // false if they are those of its next release.
 func (f *Follower) listRetainedFiles(ctx context.Context, s *suite) (files fileSet, isRecord bool, err error) {
-	if err = f.adoptPublishedRelease(ctx, s); err == nil {
-		files, err = f.listStoredFiles(s, s.record.Files)
+	record, err := f.adoptPublishedRelease(ctx, s)
+	if err == nil {
+		files, err = f.listStoredFiles(s, record.Files)
 	}
 	if errors.Is(err, errRestoring) && s.completeFiles != nil {
 		// Suites that have lost their published files only advance together.
@@ -128,7 +133,7 @@ func (f *Follower) publishFiles(ctx context.Context, changed *suite, olderSuites
 	}
 	// The publish checks every other file against these, whose signatures were verified on arrival.
 	for _, s := range f.suites {
-		for _, files := range []fileSet{s.record.Files, s.completeFiles} {
+		for _, files := range []fileSet{s.record.Files, s.unverifiedRecord.Files, s.completeFiles} {
 			for filePath, name := range files {
 				if isSignedReleasePath(filePath) {
 					f.removeIfCorrupt(filePath, name)
@@ -138,6 +143,7 @@ func (f *Follower) publishFiles(ctx context.Context, changed *suite, olderSuites
 	}
 	files := fileSet{}
 	var retainedSuites []string
+	var suiteFiles []fileSet
 	for _, s := range f.suites {
 		if s == changed {
 			continue
@@ -147,16 +153,18 @@ func (f *Follower) publishFiles(ctx context.Context, changed *suite, olderSuites
 			return fmt.Errorf("keep the published release of %s: %w", s.name, err)
 		}
 		maps.Copy(files, retained)
-		retainedSuites = append(retainedSuites, s.name)
-		if isRecord { // It is older only than a release that is lost, or that the keyring does not sign.
+		retainedSuites, suiteFiles = append(retainedSuites, s.name), append(suiteFiles, retained)
+		if isRecord { // It is older only than a release that is lost, forged or of another suite.
 			olderSuites = append(olderSuites, s.name)
 		}
 	}
 	if changed != nil {
 		maps.Copy(files, changed.completeFiles)
+		suiteFiles = append(suiteFiles, changed.completeFiles)
 	} else if len(files) == 0 {
 		return nil
 	}
+	f.linkedFiles.Store(&suiteFiles)
 	if err := f.objects.linkTree(f.ArchiveDirectory(), files); err != nil {
 		return err
 	}
@@ -165,6 +173,22 @@ func (f *Follower) publishFiles(ctx context.Context, changed *suite, olderSuites
 		f.removeIfCorrupt(filePath, files[filePath])
 	}
 	return err
+}
+
+// IsOmitted reports whether the suite of the index at indexPath, in [Follower.ArchiveDirectory], omits the entry for
+// filePath. Another suite may have a file there. It returns false if f is nil.
+func (f *Follower) IsOmitted(indexPath, filePath string) (isOmitted bool) {
+	if f == nil || f.linkedFiles.Load() == nil {
+		return false
+	}
+	for _, files := range *f.linkedFiles.Load() {
+		if files[indexPath] != "" {
+			if isOmitted = files[filePath] == ""; !isOmitted {
+				break
+			}
+		}
+	}
+	return isOmitted
 }
 
 // findFailedPath returns the archive path of the file that a publish has refused or could not read, or "".

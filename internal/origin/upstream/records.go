@@ -3,6 +3,7 @@ package upstream
 import (
 	"encoding/json"
 	"errors"
+	"io"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/transfer/mirror"
 )
 
 const recordExtension = ".json"
@@ -51,7 +54,7 @@ func (f *Follower) getRecord(s *suite) suiteRecord {
 func (f *Follower) saveRecord(s *suite, record suiteRecord) error {
 	f.retentionMutex.Lock()
 	f.mutex.Lock()
-	s.record = record
+	s.record, s.unverifiedRecord = record, suiteRecord{}
 	f.mutex.Unlock()
 	f.retentionMutex.Unlock()
 	encoded, err := json.Marshal(record)
@@ -59,6 +62,40 @@ func (f *Follower) saveRecord(s *suite, record suiteRecord) error {
 		return err
 	}
 	return durable.WriteFile(f.formatRecordPath(s), encoded, 0o644)
+}
+
+// setUnverifiedRecord protects the objects of record. The caller holds publishMutex.
+func (f *Follower) setUnverifiedRecord(s *suite, record suiteRecord) {
+	f.retentionMutex.Lock()
+	defer f.retentionMutex.Unlock()
+	s.unverifiedRecord = record
+}
+
+// migrateRecord derives the names and the omitted indexes, which the records of release 0.3.0 lack, from the stored
+// release file of s.
+func (f *Follower) migrateRecord(s *suite) {
+	release, message, _, err := readSignedMessage(s.name, func(filePath string) (io.ReadCloser, error) {
+		name, isListed := s.record.Files[filePath]
+		if !isListed || f.objects.removeIfCorrupt(name) {
+			return nil, mirror.ErrNotFound
+		}
+		return os.Open(f.objects.formatPath(name))
+	})
+	if err != nil || release.parseMessage(message) != nil {
+		return
+	}
+	s.record.releaseNames = release.names
+	if s.record.Omission != "" {
+		return
+	}
+	indexes, _ := f.config.Selection.selectIndexes(release)
+	isRecorded := func(form debian.File) bool { return s.record.Files[form.Path] != "" }
+	for _, selected := range indexes {
+		if selected.isRequired && !slices.ContainsFunc(selected.forms, isRecorded) {
+			s.record.OmittedPaths = append(s.record.OmittedPaths, selected.path)
+		}
+	}
+	slices.Sort(s.record.OmittedPaths)
 }
 
 // listRecordPaths includes the records of the suites that only an earlier process followed.
@@ -119,6 +156,7 @@ func (f *Follower) removeUnusedObjects() error {
 	for _, s := range f.suites {
 		recorded := make(objectSet, len(s.record.Files))
 		recorded.addFiles(s.record.Files)
+		recorded.addFiles(s.unverifiedRecord.Files)
 		keptSets = append(keptSets, recorded, s.pendingObjects)
 	}
 	recordPaths, err := f.listRecordPaths()

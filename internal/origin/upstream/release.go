@@ -17,7 +17,7 @@ import (
 	"pkgswarm/internal/transfer/mirror"
 )
 
-// signedRelease is a release of one suite whose signature is verified.
+// signedRelease is a release of one suite with its signature.
 type signedRelease struct {
 	*debian.Release
 	names releaseNames
@@ -56,7 +56,10 @@ func (f *Follower) fetchRelease(ctx context.Context, suiteName string) (*signedR
 	if err != nil {
 		return nil, err
 	}
-	if err := f.verifyRelease(release, message, signature); err != nil {
+	if err := f.verifySignature(message, signature); err != nil {
+		return nil, err
+	}
+	if err := release.parseMessage(message); err != nil {
 		return nil, err
 	}
 	// apt takes a malformed Date for an absent one. As warnings, the defects lack the remedies, which only the
@@ -71,8 +74,8 @@ func (f *Follower) fetchRelease(ctx context.Context, suiteName string) (*signedR
 	return release, nil
 }
 
-// verifyRelease sets the fields of release from message, if a key of the keyring has signed that.
-func (f *Follower) verifyRelease(release *signedRelease, message, signature []byte) error {
+// verifySignature returns an error unless a key of the keyring has signed message.
+func (f *Follower) verifySignature(message, signature []byte) error {
 	// The keyring's package may have been upgraded since the last check.
 	keyring, err := ReadKeyring(f.config.KeyringPath)
 	if err != nil {
@@ -82,11 +85,16 @@ func (f *Follower) verifyRelease(release *signedRelease, message, signature []by
 		return fmt.Errorf("the release has no valid signature by a key of the keyring %s: %w",
 			f.config.KeyringPath, err)
 	}
-	if release.Release, err = debian.ReadRelease(bytes.NewReader(message)); err != nil {
+	return nil
+}
+
+// parseMessage sets the fields of r from message, its signed text.
+func (r *signedRelease) parseMessage(message []byte) (err error) {
+	if r.Release, err = debian.ReadRelease(bytes.NewReader(message)); err != nil {
 		return err
 	}
 	identity, err := debian.ReadReleaseIdentity(bytes.NewReader(message))
-	release.names = releaseNames{identity.Suite, identity.Codename}
+	r.names = releaseNames{identity.Suite, identity.Codename}
 	return err
 }
 

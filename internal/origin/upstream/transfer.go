@@ -106,11 +106,16 @@ func (f *Follower) downloadObject(ctx context.Context, s *suite, name objectName
 		if isStored, err := f.copyFromStore(filePath, name); isStored || err != nil {
 			return nil, err
 		}
+		// As apt does, it tries the next path after any failure of the upstream.
 		for _, requestPath := range paths {
 			body := &resumingReader{ctx: ctx, downloader: f.downloader, suite: s, path: requestPath}
-			err = f.objects.writeObject(name, body, size)
+			pathErr := f.objects.writeObject(name, body, size)
 			body.Close()
-			if !isDenial(err) {
+			// The file is denied only if each path is.
+			if err == nil || isDenial(err) || !isDenial(pathErr) {
+				err = pathErr
+			}
+			if !isOmissible(pathErr) {
 				break
 			}
 		}
