@@ -28,6 +28,26 @@ apt ignores a release file that is older than its present one, and the sandbox u
 That fetch also asks the other repositories once more. It runs only if no server answers and the peer lacks the upgrade.
 A record of 0.3.0 has no `Date` of the mirror, so until its next update any release that apt accepts may replace it.
 
+### apt's present release file is part of the verification
+
+The first version fetched into an empty directory. But apt takes the `Signed-By` field, and the rule that a signed source stays signed, from its present file.
+
+| Option | Result |
+|---|---|
+| Check both rules in Go | It would repeat apt's matching of fingerprints and subkeys, and its options. Not built. |
+| Copy the present file into the directory | apt then discards the mirror's earlier file, as its source shows. Not built. |
+| Copy it with the latest `Date` of the source | Chosen. apt does not verify a stored file again, so only the limit of the `Date` changes. |
+
+`apt disable` and a hold leave such a copy in the real lists, but only of a file with `Signed-By`: after "not modified", apt verifies the copy and reports a bad signature.
+A hold's copy is dated 1970, so a restriction that has no `Valid-Until` and relies on `Acquire::Max-ValidTime` still ends with it.
+
+### Two further reasons to return
+
+With no pending upgrade, the peer has nothing that the later lists are needed for, and a new package could never be installed. So the lists return.
+
+They also return if the sources select an index that the generation lacks. The update that follows then applies the usual rule for going ahead.
+"Listed, selected and not in apt's lists" would be true for `binary-all` at every update with a stopped peer, so the record names the indexes that the generation had.
+
 ## The swarm disappears between the update and the upgrade
 
 apt has then chosen a version and a hash, and no reachable machine has those bytes. A method can only deliver them or fail.

@@ -1,7 +1,9 @@
 package aptconfig
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"os"
 	"os/exec"
 	"slices"
@@ -20,14 +22,30 @@ func (c Configuration) formatDirectoryOptions() (arguments []string) {
 	return arguments
 }
 
+// formatSelectionOptions returns the arguments that make another apt-get select the indexes that c selects.
+func (c Configuration) formatSelectionOptions() (arguments []string) {
+	for _, name := range slices.Sorted(maps.Keys(c)) {
+		if strings.HasPrefix(name, "acquire::indextargets::") && !strings.HasSuffix(name, "::") {
+			arguments = append(arguments, "--option="+name+"="+c[name])
+		}
+	}
+	for _, name := range []string{"APT::Architecture", "APT::Architectures", "Acquire::Languages"} {
+		// A value with commas overrides the items of a list.
+		if value := cmp.Or(c.Lookup(name), strings.ReplaceAll(c.Lookup(name+"::"), "\n", ",")); value != "" {
+			arguments = append(arguments, "--option="+name+"="+value)
+		}
+	}
+	return arguments
+}
+
 // querySources returns a line in format for each index of the sources in the files that c names, without duplicates.
 // It reads the package lists in listsDirectory.
 func (c Configuration) querySources(
 	ctx context.Context, listsDirectory, format string, arguments ...string,
 ) ([]string, error) {
 	arguments = append(slices.Concat(c.formatDirectoryOptions(), arguments), "indextargets", "--format="+format,
-		"--option=Dir::State::lists="+listsDirectory, "--option=Dir::State::status="+os.DevNull,
-		"--option=Dir::Cache::pkgcache=", "--option=Dir::Cache::srcpkgcache=")
+		"--option=Dir::State::lists="+listsDirectory, "--option=Dir::Cache::pkgcache=",
+		"--option=Dir::Cache::srcpkgcache=")
 	// runQuery needs /proc, which a chroot may lack. indextargets takes no lock, writes no log and runs no hook.
 	lines, err := readOutputLines(exec.CommandContext(ctx, "apt-get", arguments...))
 	slices.Sort(lines)
@@ -36,12 +54,15 @@ func (c Configuration) querySources(
 
 // ListSourceURIs returns the URI of each source in the files that c names. It reads no package list.
 func (c Configuration) ListSourceURIs(ctx context.Context) ([]string, error) {
-	return c.querySources(ctx, os.DevNull, "$(REPO_URI)", "--no-release-info")
+	return c.querySources(ctx, os.DevNull, "$(REPO_URI)", "--no-release-info",
+		"--option=Dir::State::status="+os.DevNull)
 }
 
 // ListSelectedLists returns the uncompressed name of each list that the sources select. It reads no package list.
 func (c Configuration) ListSelectedLists(ctx context.Context) (names []string, err error) {
-	paths, err := c.querySources(ctx, os.DevNull, "$(FILENAME)", "--no-release-info")
+	// apt 3 takes dpkg's foreign architectures from the directory of Dir::State::status, so that keeps its value.
+	paths, err := c.querySources(ctx, os.DevNull, "$(FILENAME)",
+		append(c.formatSelectionOptions(), "--no-release-info")...)
 	for _, path := range paths {
 		names = append(names, strings.TrimPrefix(path, os.DevNull)) // apt appends no slash to that directory.
 	}

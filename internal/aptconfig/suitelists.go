@@ -47,6 +47,15 @@ func (c Configuration) IsRootEnabled() bool {
 // LocateList returns the path of the list that apt uses at present, and that has the base name of path.
 func (l Lists) LocateList(path string) string { return filepath.Join(l.Directory, filepath.Base(path)) }
 
+// LocateRelease is like LocateList for a release file. apt stores an unverified InRelease file as Release.
+func (l Lists) LocateRelease(releasePath string) string {
+	listPath := l.LocateList(releasePath)
+	if _, err := os.Lstat(listPath); err != nil && strings.HasSuffix(listPath, "_InRelease") {
+		return CutReleaseName(listPath) + "Release"
+	}
+	return listPath
+}
+
 // LocateAheadRecord returns the path of the file that records that the suite is ahead of apt's mirror.
 func (l Lists) LocateAheadRecord(releasePath string) string {
 	return filepath.Join(l.Directory, aheadRecordPrefix+filepath.Base(releasePath))

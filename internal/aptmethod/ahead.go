@@ -35,38 +35,35 @@ func (m *method) describeUpdate(d *download) ahead.Update {
 		release = &debian.Release{}
 	}
 	d.release.queryIndexes = sync.OnceValue(func() map[string]aptprotocol.Availability {
-		return m.queryIndexes(d, release)
+		return m.queryIndexes(d, release, nil)
 	})
 	now, endTime := time.Now(), m.configuration.ReadValidityEnd(release.Date, release.ValidUntil)
 	return ahead.Update{
-		Peer:         ahead.ReadRelease(d.outputPath() + peerSuffix),
-		Present:      ahead.ReadRelease(m.lists.LocateList(d.outputPath())),
-		IsValidNow:   err == nil && !release.Date.After(now) && (endTime.IsZero() || endTime.After(now)),
-		IsAptEnabled: m.configuration.IsRootEnabled(),
-		IsAuthentic:  func() bool { return m.isAuthentic(d) },
-		HasSelectedIndexes: func() bool {
-			for _, availability := range d.release.queryIndexes() {
-				if availability != aptprotocol.AvailabilityListed && availability != aptprotocol.AvailabilityStored {
-					return false
-				}
-			}
-			return true
-		},
+		Peer:                ahead.ReadRelease(d.outputPath() + peerSuffix),
+		Present:             m.aheadRecords.ReadPresent(d.outputPath()),
+		IsValidNow:          err == nil && !release.Date.After(now) && (endTime.IsZero() || endTime.After(now)),
+		IsAptEnabled:        m.configuration.IsRootEnabled(),
+		IsAuthentic:         func() bool { return m.isAuthentic(d) },
+		HasSelectedIndexes:  func() bool { return areAvailable(d.release.queryIndexes()) },
 		CanDownloadPackages: func() bool { return m.canDownloadPackages(d) },
 	}
 }
 
 // recordAhead precedes the delivery of the peer's release file d. mirrorDate is zero without the mirror's file.
 func (m *method) recordAhead(d *download, mirrorDate time.Time) {
+	var indexNames []string
 	for name, availability := range d.release.queryIndexes() {
 		if availability == aptprotocol.AvailabilityAbsent {
 			m.absentIndexes.Store(name, nil)
+		} else if isAvailable(availability) {
+			indexNames = append(indexNames, strings.TrimPrefix(name, d.listPrefix()))
 		}
 	}
 	// The update must not fail for the record, which serves only later commands.
 	_ = m.aheadRecords.Save(ahead.Record{
 		ListPath: d.outputPath(), ArchivePath: d.Path, SourceURI: aptconfig.RemoveCredentials(d.repositoryURI()),
 		ServerURLs: m.listServerURLs(d), RequiresTLS: !d.allowsClearText(), MirrorDate: mirrorDate,
+		IndexNames: indexNames,
 	}, d.outputPath()+peerSuffix)
 }
 
@@ -152,7 +149,7 @@ func (m *method) isMirrorLagging(d *download) bool {
 			acquire := m.ReplaceURI(child.NewMessage(child.StatusAcquire, uri), uri).WithHeader("Filename", outputPath).
 				WithHeader("Index-File", "true").WithHeader("Maximum-Size", strconv.Itoa(debian.MaxReleaseSize))
 			return m.FetchWithRedirects(acquire, m.selectChild).HasStatus(child.StatusDone) &&
-				ahead.ReadRelease(release.ListPath).IsLaterVersionOf(ahead.ReadRelease(outputPath))
+				m.aheadRecords.ReadPresent(release.ListPath).IsLaterVersionOf(ahead.ReadRelease(outputPath))
 		})
 	}))
 	return isLagging.(func() bool)()

@@ -1,6 +1,7 @@
 package aptmethod
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -8,10 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/ahead"
 	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/foreignfile"
 	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/debian"
 )
@@ -33,12 +36,22 @@ func ReviewAheadLists(ctx context.Context, firstMessage child.Message) (listPath
 	})
 	defer func() { os.RemoveAll(query.Directory) }()
 	listPendingFiles := sync.OnceValues(func() ([]aptconfig.PendingFile, error) { return query.ListPendingFiles(ctx) })
-	fetchMirrorLists := sync.OnceValue(func() aptconfig.Lists { return query.FetchMirrorReleases(ctx) })
+	records, earliestDates := m.aheadRecords.List(), map[string]time.Time{}
+	for _, record := range records {
+		earliestDates[record.ListPath] = record.MirrorDate
+	}
+	fetchMirrorLists := sync.OnceValues(func() (aptconfig.Lists, error) {
+		if err := createDirectory(); err != nil {
+			return aptconfig.Lists{}, err
+		}
+		return query.FetchMirrorReleases(ctx, earliestDates)
+	})
 	// The suites share the result of a probe.
 	isAnsweringByTLS := map[bool]bool{}
-	for _, record := range m.aheadRecords.List() {
+	for _, record := range records {
 		review := ahead.Review{
-			Record: record, Present: ahead.ReadRelease(record.ListPath), IsOnHold: m.hold.IsActive(),
+			Record: record, Present: m.aheadRecords.ReadPresent(record.ListPath), IsOnHold: m.hold.IsActive(),
+			HasSelectedIndexes: func() bool { return m.hasAddedIndexes(record) },
 			IsServerAnswering: func() bool {
 				if _, isKnown := isAnsweringByTLS[record.RequiresTLS]; !isKnown {
 					isAnsweringByTLS[record.RequiresTLS] = m.canReachServer(m.describeRecord(record),
@@ -54,8 +67,8 @@ func ReviewAheadLists(ctx context.Context, firstMessage child.Message) (listPath
 				return err == nil && m.isStoredByPeer(ctx, files, record)
 			},
 			FetchMirrorRelease: func() (release debian.ReleaseIdentity) {
-				if createDirectory() == nil {
-					for _, path := range fetchMirrorLists().ListReleaseFiles(record.ListPath) {
+				if mirrorLists, err := fetchMirrorLists(); err == nil {
+					for _, path := range mirrorLists.ListReleaseFiles(record.ListPath) {
 						release = ahead.ReadRelease(path)
 					}
 				}
@@ -63,7 +76,8 @@ func ReviewAheadLists(ctx context.Context, firstMessage child.Message) (listPath
 			},
 		}
 		if review.ReturnsToMirror() {
-			err = errors.Join(err, m.aheadRecords.ReturnToMirror(record, fetchMirrorLists()))
+			mirrorLists, _ := fetchMirrorLists() // A return requires its success.
+			err = errors.Join(err, m.aheadRecords.ReturnToMirror(record, mirrorLists))
 			listPaths = append(listPaths, record.ListPath)
 		}
 	}
@@ -78,14 +92,29 @@ func (m *method) describeRecord(record ahead.Record) *download {
 	return d
 }
 
-// isStoredByPeer reports whether the peer stores each of files that comes from the source of record. A record of
-// release 0.3.0 names no source, so the peer counts as lacking them.
+// hasAddedIndexes reports whether the peer confirms each selected index that neither apt's lists nor record has.
+func (m *method) hasAddedIndexes(record ahead.Record) bool {
+	content, _ := foreignfile.ReadFile(m.lists.LocateRelease(record.ListPath), debian.MaxReleaseSize)
+	release, err := debian.ReadRelease(bytes.NewReader(content))
+	if err != nil {
+		return true // The method cannot know its indexes either.
+	}
+	d := m.describeRecord(record)
+	knownNames := m.listPresentIndexes(d)
+	for _, name := range record.IndexNames {
+		knownNames = append(knownNames, d.listPrefix()+name)
+	}
+	return areAvailable(m.queryIndexes(d, release, knownNames))
+}
+
+// isStoredByPeer reports whether any of files comes from the source of record, and the peer stores each that does.
+// A record of release 0.3.0 names no source, so the peer counts as lacking them.
 func (m *method) isStoredByPeer(ctx context.Context, files []aptconfig.PendingFile, record ahead.Record) bool {
 	if record.SourceURI == "" {
-		return len(files) == 0
+		return false
 	}
 	files = aptconfig.SelectSourceFiles(files, record.SourceURI)
-	return !slices.ContainsFunc(files, func(file aptconfig.PendingFile) bool {
+	return len(files) > 0 && !slices.ContainsFunc(files, func(file aptconfig.PendingFile) bool {
 		request := aptprotocol.Request{Path: file.Path, SHA256: file.SHA256, RequiresTLS: record.RequiresTLS}
 		return file.SHA256 == "" || !slices.Contains(
 			[]aptprotocol.Availability{aptprotocol.AvailabilityStored, aptprotocol.AvailabilityWithdrawn},

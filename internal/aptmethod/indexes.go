@@ -16,17 +16,16 @@ import (
 )
 
 // queryIndexes returns what the peer says about each index of release, its version of d, that apt would request.
-// The keys are the names of the uncompressed lists.
-func (m *method) queryIndexes(d *download, release *debian.Release) map[string]aptprotocol.Availability {
+// The keys are the names of the uncompressed lists. It omits skippedNames.
+func (m *method) queryIndexes(
+	d *download, release *debian.Release, skippedNames []string,
+) map[string]aptprotocol.Availability {
 	// The present lists stand for the sources that the sandbox user cannot read.
-	selectedNames := slices.Clone(m.listSelectedLists())
-	for _, listPath := range m.lists.ListIndexes(d.outputPath()) {
-		selectedNames = append(selectedNames, debian.TrimCompression(filepath.Base(listPath)))
-	}
-	formsByName, prefix := map[string][]debian.File{}, aptconfig.CutReleaseName(filepath.Base(d.outputPath()))
+	selectedNames := slices.Concat(m.listSelectedLists(), m.listPresentIndexes(d))
+	formsByName := map[string][]debian.File{}
 	for _, file := range slices.Backward(release.Files) {
-		name := prefix + aptconfig.FormatListName(debian.TrimCompression(file.Path))
-		if slices.Contains(selectedNames, name) && !plain.IsListPath(name) {
+		name := d.listPrefix() + aptconfig.FormatListName(debian.TrimCompression(file.Path))
+		if slices.Contains(selectedNames, name) && !slices.Contains(skippedNames, name) && !plain.IsListPath(name) {
 			formsByName[name] = append(formsByName[name], file)
 		}
 	}
@@ -43,6 +42,32 @@ func (m *method) queryIndexes(d *download, release *debian.Release) map[string]a
 	}
 	queries.Wait()
 	return results
+}
+
+// listPrefix returns the start of the name of each list in the suite of the release file d.
+func (d *download) listPrefix() string {
+	return aptconfig.CutReleaseName(filepath.Base(d.outputPath()))
+}
+
+// listPresentIndexes returns the uncompressed name of each list in the suite of the release file d.
+func (m *method) listPresentIndexes(d *download) (names []string) {
+	for _, listPath := range m.lists.ListIndexes(d.outputPath()) {
+		names = append(names, debian.TrimCompression(filepath.Base(listPath)))
+	}
+	return names
+}
+
+func isAvailable(availability aptprotocol.Availability) bool {
+	return availability == aptprotocol.AvailabilityListed || availability == aptprotocol.AvailabilityStored
+}
+
+func areAvailable(indexes map[string]aptprotocol.Availability) bool {
+	for _, availability := range indexes {
+		if !isAvailable(availability) {
+			return false
+		}
+	}
+	return true
 }
 
 // queryIndex returns the availability of the first of forms, the compressions of one index, that is not absent.

@@ -91,7 +91,7 @@ func reviewAheadLists(command *cobra.Command, firstMessage child.Message) error 
 	listPaths, err := aptmethod.ReviewAheadLists(command.Context(), firstMessage)
 	for _, listPath := range listPaths {
 		fmt.Fprintf(command.ErrOrStderr(), "W: pkgswarm: %s returns to the mirror's earlier version, "+
-			"because no server of the swarm answers and the peer lacks the upgrade\n", filepath.Base(listPath))
+			"because the swarm cannot deliver the files of the later one\n", filepath.Base(listPath))
 	}
 	return err
 }

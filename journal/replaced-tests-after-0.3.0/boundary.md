@@ -9,4 +9,4 @@
 | `apt/impostor-cannot-install-unsigned-package.py`, `apt/source-file-is-hashed-after-redirect.py` | New variant `--unrecorded-key` | The recorded key rejects the impostor before the fix that each script tests applies. |
 | `plain/missing-list-does-not-fail-other-transport.py` | Marked as an expected failure | The bug is open. |
 | `apt/root-directory-option-works.py` | It also requires that a withdrawn package fails | Stricter: the fix must not bypass the method. |
-| `plain/other-requests-get-published-file.py`, `plain/wrong-content-is-not-installed.py --peer` | They delete the gateway key from apt's copy | Their mock gateways have no key, which apt now requires without a state directory too. The assertions are unchanged. |
+| `plain/other-requests-get-published-file.py`, `plain/wrong-content-is-not-installed.py --peer` | They delete the gateway key from apt's copy | Their mock gateways have no key, which apt now requires without a state directory too. The first one's `record_requests` reads the requests behind the challenge, after which the method closes the connection. The assertions are unchanged. |

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """docs/guides/archives.md: upgrading, reconfiguring, or removing and installing the package keeps apt's archives as they were.
 
-Trigger: a machine has a named archive, first alone and then beside the default one. The package goes through each step, and is purged.
+Trigger: a machine has a named archive, first alone and then beside the default one, which then gets a named source.
+The package goes through each step, and is purged.
 Expected: apt's settings are unchanged after each step, and `leave` and the purge delete the named archive. The control omits the steps.
 """
 from lib import IS_CONTROL
@@ -25,8 +26,9 @@ def check_promise():
             root.add_source(company)
             run_shell(f"{installation}; {join}")
             read_settings, failures = "cat /etc/apt/apt.conf.d/00-pkgswarm", []
-            for change in "true", "pkgswarm apt enable":
+            for change in "true", "pkgswarm apt enable", f"pkgswarm apt enable --archive-url {cluster.mirror.url}":
                 expected = run_shell(f"{change} >&2; {read_settings}")
+                assert "--archive-url" not in change or f'Named-URLs "{cluster.mirror.url}' in expected, expected
                 for step in [] if IS_CONTROL else [installation, "dpkg-reconfigure pkgswarm", f"dpkg --remove pkgswarm; test ! -e /etc/apt/pkgswarm-methods; {installation}"]:
                     if run_shell(f"({step}) >&2; {read_settings}") != expected:
                         failures.append(f"after {change!r}, {step!r} changes apt's settings")

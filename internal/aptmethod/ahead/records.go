@@ -19,7 +19,11 @@ import (
 	"pkgswarm/internal/format/debian"
 )
 
-const maxRecordSize = 64 << 10
+const (
+	maxRecordSize = 512 << 10
+	// maxIndexCount keeps a record within maxRecordSize, because a list's name has at most 255 bytes.
+	maxIndexCount = 1024
+)
 
 // A record's first line is the archive path. Each further line is the SHA-256 hash of a release file that was ahead,
 // or one of these keys, a space and a value. The launcher reads the source and the servers.
@@ -28,11 +32,12 @@ const (
 	serverKey     = "server"
 	mirrorDateKey = "mirror-date"
 	tlsKey        = "requires-tls"
+	indexKey      = "index"
 )
 
 // Record describes a release file that apt's mirror may lack. Release 0.3.0 recorded only its paths and hashes.
 type Record struct {
-	// ListPath is the file in apt's lists.
+	// ListPath is the requested file in apt's lists. [aptconfig.Lists.LocateRelease] returns the stored one.
 	ListPath, ArchivePath string
 	// SourceURI has no credentials.
 	SourceURI string
@@ -41,6 +46,8 @@ type Record struct {
 	RequiresTLS bool
 	// MirrorDate is the latest Date that the source has given.
 	MirrorDate time.Time
+	// IndexNames has the selected indexes that the generation had, as the end of each uncompressed list's name.
+	IndexNames []string
 	hashes     []string
 }
 
@@ -56,6 +63,11 @@ func ReadRelease(path string) debian.ReleaseIdentity {
 		return debian.ReleaseIdentity{}
 	}
 	return release
+}
+
+// ReadPresent describes the suite's release file in apt's lists.
+func (r Records) ReadPresent(releasePath string) debian.ReleaseIdentity {
+	return ReadRelease(r.Lists.LocateRelease(releasePath))
 }
 
 // hashFile returns "" if the file at path is unreadable.
@@ -82,6 +94,8 @@ func (r Records) Read(releasePath string) (record Record, isAhead bool) {
 			record.SourceURI = value
 		case serverKey:
 			record.ServerURLs = append(record.ServerURLs, value)
+		case indexKey:
+			record.IndexNames = append(record.IndexNames, value)
 		case tlsKey:
 			record.RequiresTLS = value == "true"
 		case mirrorDateKey:
@@ -92,7 +106,7 @@ func (r Records) Read(releasePath string) (record Record, isAhead bool) {
 			record.hashes = append(record.hashes, line)
 		}
 	}
-	return record, slices.Contains(record.hashes, hashFile(record.ListPath))
+	return record, slices.Contains(record.hashes, hashFile(r.Lists.LocateRelease(releasePath)))
 }
 
 func (r Records) write(record Record) error {
@@ -102,6 +116,9 @@ func (r Records) write(record Record) error {
 	})
 	for _, serverURL := range record.ServerURLs {
 		lines = append(lines, serverKey+" "+serverURL)
+	}
+	for _, name := range record.IndexNames[:min(len(record.IndexNames), maxIndexCount)] {
+		lines = append(lines, indexKey+" "+name)
 	}
 	path := r.Lists.LocateAheadRecord(record.ListPath)
 	if err := durable.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"), 0o644); err != nil {
@@ -113,24 +130,38 @@ func (r Records) write(record Record) error {
 // Save records that apt is about to get the peer's release file at peerPath. It keeps the present list's hash if that
 // is ahead, because the update may fail. Otherwise the present list is one that the source has given.
 func (r Records) Save(record Record, peerPath string) error {
-	previous, isAhead := r.Read(record.ListPath)
 	record.hashes = []string{hashFile(peerPath)}
-	if isAhead {
-		record.hashes = append(record.hashes, hashFile(previous.ListPath))
-	} else {
-		previous.MirrorDate = ReadRelease(previous.ListPath).Date
+	if _, isAhead := r.Read(record.ListPath); isAhead {
+		record.hashes = append(record.hashes, hashFile(r.Lists.LocateRelease(record.ListPath)))
 	}
-	if previous.MirrorDate.After(record.MirrorDate) {
-		record.MirrorDate = previous.MirrorDate
+	if mirrorDate := r.readMirrorDate(record.ListPath); mirrorDate.After(record.MirrorDate) {
+		record.MirrorDate = mirrorDate
 	}
 	return r.write(record)
+}
+
+// readMirrorDate returns the latest Date that the suite's source has given.
+func (r Records) readMirrorDate(releasePath string) time.Time {
+	record, isAhead := r.Read(releasePath)
+	if present := r.ReadPresent(releasePath); !isAhead && present.Date.After(record.MirrorDate) {
+		return present.Date
+	}
+	return record.MirrorDate
+}
+
+// ResetForHold deletes the suite's lists, so that apt accepts the held release file. It first records the latest Date
+// that the source has given, which limits a later return to the mirror.
+func (r Records) ResetForHold(releasePath string) error {
+	// The hold must not fail for the record, which serves only later commands.
+	_ = r.write(Record{ListPath: releasePath, MirrorDate: r.readMirrorDate(releasePath)})
+	return r.Lists.ResetSuite(releasePath, time.Time{})
 }
 
 // ObserveMirror updates the suite's record when apt gets mirror, the mirror's release file. It deletes the record only
 // if the mirror has caught up, and so not for a portal's page or another suite.
 func (r Records) ObserveMirror(releasePath string, mirror debian.ReleaseIdentity) error {
 	record, isAhead := r.Read(releasePath)
-	present := ReadRelease(record.ListPath)
+	present := r.ReadPresent(releasePath)
 	switch {
 	case !isAhead || mirror.TextHash == "" || !mirror.IsSameSuite(present):
 		return nil
@@ -162,7 +193,8 @@ func (r Records) List() (records []Record) {
 }
 
 // RemoveObsolete deletes the records of release files that apt no longer has, and the empty lists that stand for
-// skipped indexes, so that apt requests those again. No update may be in progress.
+// skipped indexes, so that apt requests those again. It keeps a record whose MirrorDate is later than apt's lists.
+// No update may be in progress.
 func (r Records) RemoveObsolete() (err error) {
 	for _, name := range r.Lists.ListAheadRecords() {
 		for _, path := range r.Lists.ListIndexes(name) {
@@ -170,7 +202,7 @@ func (r Records) RemoveObsolete() (err error) {
 				err = errors.Join(err, os.Remove(path))
 			}
 		}
-		if _, isAhead := r.Read(name); !isAhead {
+		if record, isAhead := r.Read(name); !isAhead && !record.MirrorDate.After(r.ReadPresent(name).Date) {
 			err = errors.Join(err, r.remove(name))
 		}
 	}
@@ -180,12 +212,16 @@ func (r Records) RemoveObsolete() (err error) {
 // RemoveLists deletes the lists of each suite that is ahead, and then all records. It reports whether there were any.
 func (r Records) RemoveLists() (hasRemoved bool, err error) {
 	for _, record := range r.List() {
-		if err := r.Lists.RemoveSuite(record.ListPath); err != nil {
+		if err := r.Lists.ResetSuite(record.ListPath, record.MirrorDate); err != nil {
 			return hasRemoved, err
 		}
 		hasRemoved = true
 	}
-	return hasRemoved, r.RemoveObsolete()
+	err = r.RemoveObsolete()
+	for _, name := range r.Lists.ListAheadRecords() {
+		err = errors.Join(err, r.remove(name))
+	}
+	return hasRemoved, err
 }
 
 // ReturnToMirror replaces the suite's lists with its release files in mirrorLists. The next update then downloads the

@@ -70,9 +70,11 @@ type Review struct {
 	Record   Record
 	Present  debian.ReleaseIdentity
 	IsOnHold bool
+	// HasSelectedIndexes reports whether apt or the swarm has every index that the sources select by now.
+	HasSelectedIndexes func() bool
 	// IsServerAnswering reports whether the origin or a replica answers within the full timeout.
 	IsServerAnswering func() bool
-	// HasPendingUpgrade reports whether the peer stores every file that an upgrade would download from this source.
+	// HasPendingUpgrade reports whether an upgrade would download from this source, and the peer stores every file.
 	HasPendingUpgrade func() bool
 	// FetchMirrorRelease describes the mirror's release file if apt accepts it, and otherwise returns zero.
 	FetchMirrorRelease func() debian.ReleaseIdentity
@@ -81,7 +83,7 @@ type Review struct {
 // ReturnsToMirror reports whether the mirror's earlier release file replaces the present one. That is a rollback,
 // so the file must be no older than any that this source has given.
 func (r Review) ReturnsToMirror() bool {
-	if r.IsOnHold || r.IsServerAnswering() || r.HasPendingUpgrade() {
+	if r.IsOnHold || r.HasSelectedIndexes() && (r.IsServerAnswering() || r.HasPendingUpgrade()) {
 		return false
 	}
 	mirror := r.FetchMirrorRelease()

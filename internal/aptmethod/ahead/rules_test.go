@@ -85,12 +85,16 @@ func TestListsReturnOnlyIfTheSwarmCannotDeliverAndTheMirrorIsNoRollback(t *testi
 		"mirror has another suite": {setMirror(otherSuite), false},
 		"mirror is not verified":   {setMirror(debian.ReleaseIdentity{}), false},
 		"hold":                     {func(r *Review) { r.IsOnHold = true }, false},
-		"server answers":           {func(r *Review) { r.IsServerAnswering = returnTrue }, false},
-		"peer has the upgrade":     {func(r *Review) { r.HasPendingUpgrade = returnTrue }, false},
+		"index is absent": {func(r *Review) {
+			r.HasSelectedIndexes, r.IsServerAnswering, r.HasPendingUpgrade = returnFalse, returnTrue, returnTrue
+		}, true},
+		"index is absent on hold": {func(r *Review) { r.HasSelectedIndexes, r.IsOnHold = returnFalse, true }, false},
+		"server answers":          {func(r *Review) { r.IsServerAnswering = returnTrue }, false},
+		"peer has the upgrade":    {func(r *Review) { r.HasPendingUpgrade = returnTrue }, false},
 	} {
 		review := Review{
 			Record: Record{MirrorDate: describeRelease(2).Date}, Present: describeRelease(4),
-			IsServerAnswering: returnFalse, HasPendingUpgrade: returnFalse,
+			IsServerAnswering: returnFalse, HasPendingUpgrade: returnFalse, HasSelectedIndexes: returnTrue,
 		}
 		setMirror(describeRelease(2))(&review)
 		test.change(&review)

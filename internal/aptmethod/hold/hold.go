@@ -120,15 +120,17 @@ func (h Hold) isLaterRelease(releasePath, outputPath string) bool {
 	return err != nil || isLaterThanHeld(release, h.overrides.HeldReleases)
 }
 
-// isLaterThanHeld matches release by its Suite, or by its Codename if no held suite has that Suite.
+// isLaterThanHeld matches release by its Suite and its Codename, or else by its Suite, or else by its Codename.
 func isLaterThanHeld(release debian.ReleaseIdentity, heldReleases []debian.ReleaseIdentity) bool {
-	var suiteDates, codenameDates []time.Time
+	var exactDates, suiteDates, codenameDates []time.Time
 	for _, held := range heldReleases {
 		switch {
 		case held.TextHash == release.TextHash:
 			return false
 		case !held.MayShareArchive(release):
-		case held.Suite == release.Suite && (held.Suite != "" || held.Codename == release.Codename):
+		case held.IsSameSuite(release):
+			exactDates = append(exactDates, held.Date)
+		case held.Suite == release.Suite && held.Suite != "":
 			suiteDates = append(suiteDates, held.Date)
 		case held.Codename == release.Codename && held.Codename != "" && (!isPocket(held) || !isPocket(release)):
 			codenameDates = append(codenameDates, held.Date)
@@ -136,9 +138,12 @@ func isLaterThanHeld(release debian.ReleaseIdentity, heldReleases []debian.Relea
 	}
 	var heldDate time.Time
 	switch {
-	case len(suiteDates) > 0:
+	case len(exactDates) > 0:
 		// Repositories in subdirectories of the archive can share one identity, so the latest Date decides.
-		heldDate = slices.MaxFunc(suiteDates, time.Time.Compare)
+		heldDate = slices.MaxFunc(exactDates, time.Time.Compare)
+	case len(suiteDates) > 0:
+		// Any of them may have got the new Codename.
+		heldDate = slices.MinFunc(suiteDates, time.Time.Compare)
 	case len(codenameDates) > 0:
 		// Any of them may have got the new Suite.
 		heldDate = slices.MinFunc(codenameDates, time.Time.Compare)

@@ -78,6 +78,7 @@ func TestReleaseThatCannotBeIdentifiedIsLater(t *testing.T) {
 	releasePath := filepath.Join(t.TempDir(), "Release")
 	for _, text := range []string{
 		formatRelease("Suite: s", 6), formatRelease("Suite: s\x00", 6), formatRelease("Suite: s\rVersion: 2", 6),
+		formatRelease("Suite: s\r\r", 6), formatRelease("\r\r\nSuite: s", 6),
 		formatRelease("Suite: other", 6) + "no colon\n", formatRelease("Suite: s\nno colon", 4),
 	} {
 		testcheck.RequireNoError(t, os.WriteFile(releasePath, []byte(text), 0o644))

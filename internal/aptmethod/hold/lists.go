@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod/ahead"
 	"pkgswarm/internal/format/debian"
 )
 
@@ -31,8 +32,15 @@ func (h Hold) CheckLists(listsDirectory string) error {
 // RemoveLaterLists deletes the lists that fail [Hold.CheckLists], and returns the names of their release files.
 func (h Hold) RemoveLaterLists(listsDirectory string) (releaseNames []string, err error) {
 	releaseNames = h.listLaterReleases(listsDirectory, listNames(listsDirectory))
+	records := ahead.Records{Lists: aptconfig.Lists{Directory: listsDirectory}}
 	for _, releaseName := range releaseNames {
-		if err := (aptconfig.Lists{Directory: listsDirectory}).RemoveSuite(releaseName); err != nil {
+		if err := records.ResetForHold(releaseName); err != nil {
+			return nil, err
+		}
+	}
+	// A release file that cannot be identified is later even after a reset.
+	for _, releaseName := range h.listLaterReleases(listsDirectory, releaseNames) {
+		if err := records.Lists.RemoveSuite(releaseName); err != nil {
 			return nil, err
 		}
 	}

@@ -27,7 +27,8 @@ type ReleaseIdentity struct {
 
 // malleablePattern matches the characters that can enter a signed text without invalidating its signature, and that
 // change the fields which apt reads: gpgv ignores NUL at the end of a line, and sqv takes a carriage return for one.
-var malleablePattern = regexp.MustCompile(`\x00|\r[^\n]`)
+// Carriage returns at the end of a nonempty line change no field.
+var malleablePattern = regexp.MustCompile(`(?m)\x00|\r[^\r\n]|^\r\r`)
 
 // ReadReleaseIdentity parses a Release or InRelease file. It does not verify the signature.
 func ReadReleaseIdentity(content io.Reader) (identity ReleaseIdentity, err error) {

@@ -1,0 +1,66 @@
+package aptconfig
+
+import (
+	"cmp"
+	"os"
+	"regexp"
+	"strings"
+	"time"
+
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/foreignfile"
+	"pkgswarm/internal/format/debian"
+)
+
+var (
+	dateFieldPattern   = regexp.MustCompile(`(?mi)^Date[ \t]*:.*$`)
+	signerFieldPattern = regexp.MustCompile(`(?mi)^Signed-By[ \t]*:`)
+)
+
+// backdatedModTime is the time of a backdated file. apt sends it in If-Modified-Since, so the mirror sends its file.
+var backdatedModTime = time.Unix(1, 0)
+
+// writeBackdatedRelease writes the suite's release files to target, with date as their Date.
+//
+// apt derives three restrictions from its present release file, which it does not verify again: the keys in Signed-By,
+// that a signed suite stays signed, and the earliest Date. The copy keeps the first two, and lowers the third.
+// Its signature is invalid, so apt downloads no index for it.
+func (l Lists) writeBackdatedRelease(releasePath string, target Lists, date time.Time) error {
+	if date.Before(backdatedModTime) {
+		date = backdatedModTime
+	}
+	dateField := []byte("Date: " + date.UTC().Format(time.RFC1123))
+	for _, path := range l.ListReleaseFiles(releasePath) {
+		content, err := foreignfile.ReadFile(path, debian.MaxReleaseSize)
+		if err != nil {
+			return err
+		}
+		if strings.HasSuffix(path, ".gpg") {
+			content = nil
+		}
+		targetPath := target.LocateList(path)
+		err = durable.WriteFile(targetPath, dateFieldPattern.ReplaceAllLiteral(content, dateField), 0o644)
+		if err = cmp.Or(err, os.Chtimes(targetPath, backdatedModTime, backdatedModTime)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasSignerRestriction reports whether the suite's present release file is signed, and names the keys of the next one.
+func (l Lists) hasSignerRestriction(releasePath string) bool {
+	content, _ := foreignfile.ReadFile(l.LocateRelease(releasePath), debian.MaxReleaseSize)
+	return l.IsSigned(releasePath) && signerFieldPattern.Match(content)
+}
+
+// ResetSuite is like [Lists.RemoveSuite], but leaves a backdated release file if that has a Signed-By field.
+// apt then accepts a release file of earliestDate or later, and only from those keys.
+func (l Lists) ResetSuite(releasePath string, earliestDate time.Time) error {
+	if !l.hasSignerRestriction(releasePath) {
+		return l.RemoveSuite(releasePath)
+	}
+	if err := l.RemoveIndexes(releasePath); err != nil {
+		return err
+	}
+	return l.writeBackdatedRelease(releasePath, l, earliestDate)
+}
