@@ -6,7 +6,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"sync"
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
@@ -17,12 +16,33 @@ import (
 // sqvPath is the program that apt 3 prefers to gpgv.
 const sqvPath = "/usr/bin/sqv"
 
-// sourceKeyrings maps the common prefix of a suite's output paths to its Signed-By option. apt sends that with the
-// request for InRelease, and not with the one for Release.
-var sourceKeyrings sync.Map
+// maxKeyringSize limits a Signed-By option, which can be an inline key.
+const maxKeyringSize = 1 << 20
+
+// locateKeyringRecord returns the file with the Signed-By option of the suite of d. apt sends that with the request for
+// InRelease. The request for Release lacks it, and reaches another process after a redirect. apt deletes the file.
+func locateKeyringRecord(d *download) string {
+	return aptconfig.CutReleaseName(d.outputPath()) + "Signed-By"
+}
 
 func rememberKeyring(d *download) {
-	sourceKeyrings.LoadOrStore(aptconfig.CutReleaseName(d.outputPath()), d.acquire.LookupValue("Signed-By"))
+	if !d.acquire.IsRequestFor("InRelease") {
+		return
+	}
+	if keyring := d.acquire.LookupValue("Signed-By"); keyring == "" {
+		os.Remove(locateKeyringRecord(d))
+	} else {
+		_ = foreignfile.WriteFile(locateKeyringRecord(d), []byte(keyring), 0o644) // The download then fails too.
+	}
+}
+
+// readKeyring returns the Signed-By option of the source of the release file d, or "".
+func readKeyring(d *download) string {
+	if d.acquire.IsRequestFor("InRelease") {
+		return d.acquire.LookupValue("Signed-By")
+	}
+	keyring, _ := foreignfile.ReadFile(locateKeyringRecord(d), maxKeyringSize)
+	return string(keyring)
 }
 
 // isAuthentic reports whether the peer's release file d may decide what apt installs. It needs a signature that
@@ -61,9 +81,8 @@ func (m *method) verifyRelease(d *download, releasePath string, detachedSignatur
 		return false
 	}
 	defer process.Stop()
-	keyring, _ := sourceKeyrings.Load(aptconfig.CutReleaseName(d.outputPath()))
 	acquire := child.NewMessage(child.StatusAcquire, scheme+":"+(&url.URL{Path: signaturePath}).EscapedPath()).
-		WithHeader("Filename", releasePath).ReplaceHeader("Signed-By", keyring.(string))
+		WithHeader("Filename", releasePath).ReplaceHeader("Signed-By", readKeyring(d))
 	input := child.Writer{Output: process.Input}
 	input.WriteMessage(m.firstMessage)
 	input.WriteMessage(acquire)
