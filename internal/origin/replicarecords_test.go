@@ -45,7 +45,8 @@ func TestRebuiltOriginTakesThePublishesBeforeItsOwn(t *testing.T) {
 	records := newTestRecords(t)
 	for _, publish := range []struct{ parent, generation uint64 }{{3, 4}, {4, 6}} {
 		records.log.AddGap(publish.parent)
-		testcheck.RequireNoError(t, records.log.RecordPublish("/archive", Generation{Generation: publish.generation}, nil))
+		logged := Generation{Generation: publish.generation}
+		testcheck.RequireNoError(t, records.log.RecordPublish("/archive", logged, nil))
 	}
 	records.log = publishlog.Load(records.directory.joinPath(publishLogFileName))
 	copied, err := json.Marshal([]Generation{{Generation: 5}, {Generation: 3}, {Generation: 1}})
