@@ -3,9 +3,11 @@
 
 Trigger: "apt disable" deletes lists that are ahead. With --held, a hold deletes later lists while the peer is stopped, and then ends.
 The mirror then serves a forged suite, signed with another key of trusted.gpg.d, and afterward the genuine one.
+With --unsigned, the source has trusted=yes, the release file has no Signed-By, and the forged suite has no signature.
 Expected, on apt 2.6 and apt 3: the forged version is no candidate, and the genuine one is. The control deletes no lists.
 """
-# variants: --held
+# variants: --held --unsigned
+# expected-failure --unsigned: actual \[\{'9'\}
 from lib import IS_CONTROL
 
 import email.utils
@@ -18,14 +20,14 @@ from lib.check import run_check
 from lib.process import run_command
 from lib.site import RELEASES, start_site
 
-IS_HELD = "--held" in sys.argv
+IS_HELD, IS_UNSIGNED = "--held" in sys.argv, "--unsigned" in sys.argv
 
 
 def check_promise():
     with start_site() as site:
         key_list = run_command("gpg", "--homedir", site.archive.key.home_directory, "--with-colons", "--list-keys")
         fingerprint = next(line.split(":")[9] for line in key_list.splitlines() if line.startswith("fpr:"))
-        fields = f"Signed-By: {fingerprint}\nValid-Until: {email.utils.formatdate(time.time() + 86400, usegmt=True)}\n"
+        fields = "" if IS_UNSIGNED else f"Signed-By: {fingerprint}\nValid-Until: {email.utils.formatdate(time.time() + 86400, usegmt=True)}\n"
         site.publish_suite([("hello", "1", 20_000)], fields=fields)
         peer = site.start_peer()
         if IS_HELD:
@@ -39,9 +41,13 @@ def check_promise():
         forged = SignedArchive(other_directory / "archive", SigningKey(other_directory))
         forged.release_time = site.archive.release_time + 60
         forged.write_suite([("hello", "9", 20_000)])
+        if IS_UNSIGNED:
+            (forged.directory / "dists/stable/InRelease").unlink()
         machines = [site.create_machine(release).enable_peer(peer) for release in RELEASES]
         for machine in machines:
             shutil.copy(forged.key.keyring_path, machine.root / "etc/apt/trusted.gpg.d/other.gpg")
+            if IS_UNSIGNED:
+                machine.write_file("etc/apt/sources.list", f"deb [trusted=yes] {site.mirror.url} stable main\n")
             machine.require_success("apt-get update --error-on=any")
             assert machine.get_candidate("hello") == "2", "apt lacks the later lists"
         if not IS_CONTROL:

@@ -8,6 +8,7 @@ and the source has trusted=yes.
 Expected, on apt 2.6 and apt 3: the forged version is not installed. The control's origin keeps running; --stock has no pkgswarm.
 """
 # variants: --unsigned
+# slow
 from lib import IS_CONTROL
 
 import email.utils
