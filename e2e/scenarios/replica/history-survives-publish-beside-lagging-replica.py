@@ -11,7 +11,7 @@ import re
 
 from lib.check import run_check, try_wait_until
 from lib.cluster import start_cluster
-from lib.replica import publish_version, wait_for_copies
+from lib.replica import wait_for_copies
 
 
 def check_promise():
