@@ -134,7 +134,7 @@ func (c *gatewayClient) sendRequests(ctx context.Context, output io.Writer, next
 		case next.isIndex():
 			request.RequiredSpace = indexSpaceMargin
 		default:
-			request.RequiredSpace, request.CanResume = estimateSpace(), next.hasLargePrefix()
+			request.RequiredSpace = estimateSpace()
 			if request.Plain.Size > 0 && !c.installation.hasPlainSpace(next, request.RequiredSpace) {
 				request.Plain = plainlist.Form{}
 			}

@@ -4,7 +4,6 @@ import (
 	"os"
 	"strconv"
 	"sync"
-	"syscall"
 
 	"pkgswarm/internal/aptmethod/child"
 )
@@ -35,15 +34,6 @@ func (p *progressFile) remove() {
 		p.file.Close()
 		p.file = nil
 	}
-}
-
-// hasLargePrefix reports whether an earlier run of apt has left a fifth of the package or more. A download of the
-// whole file would then take over 1.25 times as long as the mirror's remainder. A [progressFile] has no blocks.
-func (d *download) hasLargePrefix() bool {
-	const minPrefixDivisor = 5
-	var status syscall.Stat_t
-	return d.packageSize() > 0 && syscall.Lstat(d.outputPath(), &status) == nil && status.Blocks > 0 &&
-		status.Size*minPrefixDivisor >= d.packageSize() && status.Size <= d.packageSize()
 }
 
 // showProgress makes apt display doneBytes of d.

@@ -4,8 +4,6 @@
 Trigger: the mirror stalls in the middle of a package while the peer is stopped, and the user interrupts apt. The peer starts, the origin
 has the package, and the mirror stays silent. Expected: the next installation ends within 40 s. The control runs `apt-get clean` before it.
 """
-# slow
-# expected-failure: exit code: expected 0, actual 124
 from lib import IS_CONTROL
 
 import threading

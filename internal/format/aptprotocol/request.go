@@ -72,8 +72,6 @@ type Request struct {
 	CanCompare bool
 	// AcceptsProgress is set if the method reads interim responses with [ProgressHeader].
 	AcceptsProgress bool
-	// CanResume is set if apt's mirror would send only the remainder of the file.
-	CanResume bool
 	// Plain, unless it is zero, is the form that the method accepts instead of the package with SHA256.
 	Plain plainlist.Form
 }
@@ -88,9 +86,6 @@ func (r Request) FormatTarget() string {
 		"space":    {strconv.FormatInt(r.RequiredSpace, 10)},
 		"compare":  {strconv.FormatBool(r.CanCompare)},
 		"progress": {strconv.FormatBool(r.AcceptsProgress)},
-	}
-	if r.CanResume {
-		query.Set("resume", "true")
 	}
 	if r.Plain.Size > 0 {
 		query.Set("plain-sha256", r.Plain.SHA256.String())
@@ -107,7 +102,6 @@ func ParseRequest(target *url.URL) Request {
 		SHA256:          query.Get("sha256"),
 		RequiresTLS:     query.Get("tls") == "true",
 		CanCompare:      query.Get("compare") == "true",
-		CanResume:       query.Get("resume") == "true",
 		AcceptsProgress: query.Get("progress") == "true",
 	}
 	request.RequiredSpace, _ = strconv.ParseInt(query.Get("space"), 10, 64)

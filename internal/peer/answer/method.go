@@ -103,9 +103,6 @@ func (a *Archive) openWithinSpace(
 		requiredSpace += indexCopyCount * resolved.Size
 	}
 	if !a.Store.IsComplete(resolved.SHA256) {
-		if request.CanResume && !a.Store.HasPartialFile(resolved.SHA256) {
-			return nil, fmt.Errorf("%w: it has a part of the file", gateway.ErrMirrorPreferred)
-		}
 		if err := a.CheckFreeSpace(requiredSpace); err != nil {
 			return nil, err
 		}

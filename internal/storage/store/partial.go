@@ -61,11 +61,6 @@ func (s *Store) ListPartialFiles() []index.Hash {
 	return slices.Collect(maps.Keys(s.idlePartials))
 }
 
-// HasPartialFile reports whether a running or an interrupted download has a file for contentHash.
-func (s *Store) HasPartialFile(contentHash index.Hash) bool {
-	return unix.Access(s.disk.formatPartialPath(contentHash), unix.F_OK) == nil
-}
-
 // addIdlePartial counts the partial file of contentHash and reports whether it exists.
 func (s *Store) addIdlePartial(contentHash index.Hash) bool {
 	var status unix.Stat_t
