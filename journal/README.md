@@ -150,6 +150,7 @@ Codes such as B9 or R8, here and in the names of the recorder's rules, numbered 
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [recorded-runs-after-0.3.0](recorded-runs-after-0.3.0.md) | Ten recorded fault runs | |
 | [expected-failures](expected-failures.md) | A test for each known issue; two tests that timed out | |
 | [replaced-tests-after-0.2.1](replaced-tests-after-0.2.1.md) | The check of every replaced test | |
 | [upgrade-checks](upgrade-checks.md) | Fault schedules, upgrades, old state and systemd before 0.3.0 | |

@@ -17,7 +17,7 @@ a silent tracker or a start let a request get a file after `withdraw` had exited
 | A confirmation before each upload | Not built. Every uploading peer of a storm would ping once a second, and the receiver confirms anyway. |
 
 `concurrency/confirmation` has the sharing for all three kinds of node, and replaces the peer's own query with its pause.
-During an outage only the first request waits, and the queries continue in the background.
+During an outage only a server's first request waits, and the queries continue in the background. A gateway's requests [always wait](bugs/request-after-cut-skips-confirmation.md).
 
 ## Cost
 

@@ -79,7 +79,7 @@ func (p *peer) handleGet(
 	if err != nil {
 		return FileTotals{}, err
 	}
-	p.heads.Confirmation().Confirm(ctx)
+	p.heads.Confirmation().StartQuery().Wait(ctx)
 	totals := FileTotals{FileCount: len(entries)}
 	for _, entry := range entries {
 		totals.TotalSize += entry.Size

@@ -5,7 +5,6 @@ Trigger: the peer's packets are dropped, and the publisher withdraws a stored pa
 whose confirmation times out. The cut ends, and 0.1 s later the client requests the withdrawn package. All servers answer at once.
 Expected: status 404. The control omits the request during the cut.
 """
-# intermittent-failure: after the cut: expected 404, actual 200
 from lib import IS_CONTROL
 
 import time

@@ -148,7 +148,7 @@ func (a *Archive) Open(ctx context.Context, archivePath string) (gateway.File, e
 	// The query overlaps the download.
 	a.Heads.Confirmation().StartQuery()
 	file, err := a.openResolved(ctx, resolved)
-	a.Heads.Confirmation().Confirm(ctx)
+	a.Heads.Confirmation().StartQuery().Wait(ctx)
 	withdrawal := a.CheckWithdrawal(resolved.SHA256)
 	if withdrawal != nil && err == nil {
 		file.Close()
