@@ -17,3 +17,14 @@ A is `e2e/scenarios/history`; B is a second recorder, whose rules were derived f
 | B 70115 | 5a4104d8 | Faults of processes and servers | 109 | 52 | 456 | 0 |
 
 A's checker gained two rules: an update keeps a package only for a withdrawn candidate, and a withdrawal that the update knew fails no upgrade.
+
+## What the fixes cost in a storm
+
+`pkgswarm-bench storm --peers 100 --seed 70201`, alternately on 32 cores whose host was busy in the first two pairs. No upgrade failed.
+
+| Commit | p99 wait, s | Server MB | CPU s |
+|---|---|---|---|
+| 30708f76 | 31.2, 28.2, 27.6 | 64.5, 49.7, 49.3 | 799, 780, 751 |
+| 0dffdd74 | 28.0, 28.4, 28.1 | 55.1, 60.0, 57.6 | 782, 808, 752 |
+
+The median of the server bytes is 16% higher, which is within the range of 30708f76 and was not traced.

@@ -9,8 +9,10 @@ import (
 
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/foreignfile"
-	"pkgswarm/internal/format/debian"
 )
+
+// maxReleaseSize limits a release file in apt's lists.
+const maxReleaseSize = 10_000_000
 
 var (
 	dateFieldPattern   = regexp.MustCompile(`(?mi)^Date[ \t]*:.*$`)
@@ -31,7 +33,7 @@ func (l Lists) writeBackdatedRelease(releasePath string, target Lists, date time
 	}
 	dateField := []byte("Date: " + date.UTC().Format(time.RFC1123))
 	for _, path := range l.ListReleaseFiles(releasePath) {
-		content, err := foreignfile.ReadFile(path, debian.MaxReleaseSize)
+		content, err := foreignfile.ReadFile(path, maxReleaseSize)
 		if err != nil {
 			return err
 		}
@@ -49,7 +51,7 @@ func (l Lists) writeBackdatedRelease(releasePath string, target Lists, date time
 
 // hasSignerRestriction reports whether the suite's present release file is signed, and names the keys of the next one.
 func (l Lists) hasSignerRestriction(releasePath string) bool {
-	content, _ := foreignfile.ReadFile(l.LocateRelease(releasePath), debian.MaxReleaseSize)
+	content, _ := foreignfile.ReadFile(l.LocateRelease(releasePath), maxReleaseSize)
 	return l.IsSigned(releasePath) && signerFieldPattern.Match(content)
 }
 

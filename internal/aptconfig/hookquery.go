@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"pkgswarm/internal/foreignfile"
-	"pkgswarm/internal/format/debian"
 )
 
 // releaseOnlySettings makes an update download only release files, once each, and run no hook.
@@ -98,7 +97,7 @@ func (q HookQuery) FetchMirrorReleases(ctx context.Context, earliestDates map[st
 	_, _ = q.runAptGet(ctx, releaseOnlySettings, "update", "--option=Dir::State::lists="+lists.Directory,
 		"--option=Dir::State::status="+os.DevNull)
 	for path, backdated := range backdatedContents {
-		content, err := foreignfile.ReadFile(path, debian.MaxReleaseSize)
+		content, err := foreignfile.ReadFile(path, maxReleaseSize)
 		if err == nil && bytes.Equal(content, backdated) {
 			if err := os.Remove(path); err != nil {
 				return Lists{}, err

@@ -54,6 +54,7 @@ func newProcess(scheme string, firstMessage child.Message, toApt io.Writer, clie
 
 func (p *process) close() {
 	p.credentialChildren.Stop()
+	removeKeyringRecords()
 	for _, m := range p.methods {
 		m.gateway.progress.remove()
 	}

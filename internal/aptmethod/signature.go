@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"sync"
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
@@ -20,9 +21,19 @@ const sqvPath = "/usr/bin/sqv"
 const maxKeyringSize = 1 << 20
 
 // locateKeyringRecord returns the file with the Signed-By option of the suite of d. apt sends that with the request for
-// InRelease. The request for Release lacks it, and reaches another process after a redirect. apt deletes the file.
+// InRelease. The request for Release lacks it, and reaches another process after a redirect.
 func locateKeyringRecord(d *download) string {
 	return aptconfig.CutReleaseName(d.outputPath()) + "Signed-By"
+}
+
+// keyringRecords is the set of the paths that rememberKeyring has written.
+var keyringRecords sync.Map
+
+// removeKeyringRecords follows the last request of an update. apt would keep the files if that has failed.
+func removeKeyringRecords() {
+	for recordPath := range keyringRecords.Range {
+		os.Remove(recordPath.(string))
+	}
 }
 
 func rememberKeyring(d *download) {
@@ -32,6 +43,7 @@ func rememberKeyring(d *download) {
 	if keyring := d.acquire.LookupValue("Signed-By"); keyring == "" {
 		os.Remove(locateKeyringRecord(d))
 	} else {
+		keyringRecords.Store(locateKeyringRecord(d), nil)
 		_ = foreignfile.WriteFile(locateKeyringRecord(d), []byte(keyring), 0o644) // The download then fails too.
 	}
 }
