@@ -114,7 +114,8 @@ func (c *aptComparison) runOnPeerHost(program string, arguments ...string) {
 }
 
 func (c *aptComparison) copyGeneration(name string) {
-	c.requireNoError(os.RemoveAll(c.ArchiveDirectory))
+	// The origin may still be writing .pkgswarm there.
+	c.waitUntil("the archive is removed", func() bool { return os.RemoveAll(c.ArchiveDirectory) == nil })
 	c.runOnPeerHost("cp", "-a", filepath.Join(c.archivesDirectory, name), c.ArchiveDirectory)
 }
 
