@@ -203,7 +203,6 @@ func (p *peer) handleClean(ctx context.Context, request CleanRequest, _ control.
 	if request.IncludesEarlierLists {
 		p.local.UpdateOrLog((*localstate.State).ClearServedHistory)
 	}
-	p.removeUnusedStagingTree(ctx) // The removal that began at the start may be unfinished.
 	result, err := p.store.Collect(ctx)
 	return FileTotals{result.RemovedCount, result.RemovedBytes}, err
 }

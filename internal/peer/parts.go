@@ -206,7 +206,8 @@ func (p *peer) removeExportedLinks(contentHash index.Hash) {
 }
 
 // removeUnusedStagingTree deletes the hard links with which a former export would keep evicted and withdrawn content.
-func (p *peer) removeUnusedStagingTree(context.Context) {
+// It precedes every deletion from the store, because only a stored file identifies its links.
+func (p *peer) removeUnusedStagingTree() {
 	if p.exporter != nil {
 		return
 	}

@@ -195,6 +195,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		}
 		defer p.exporter.Close()
 	}
+	p.removeUnusedStagingTree()
 	p.heads = p.createHeadSource()
 	if err := p.createNetworkComponents(); err != nil {
 		return err
@@ -320,7 +321,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 	for _, runLoop := range []func(context.Context){
 		p.network.RunPortMapping, p.network.RunLANDiscovery, p.watchHostConditions, p.runUploadQuota,
 		p.heads.Run, p.switcher.Run, p.retention.Run, p.regenerator.Run, p.runContactSaving, p.local.Run,
-		p.runScrubs, p.storedKeys.Run, p.removeUnusedStagingTree,
+		p.runScrubs, p.storedKeys.Run,
 		p.rebuilder.Run, p.runPrefetch, p.runOverrideExport, p.runSwarmServerPolls, p.runNeighborRedials,
 		p.runHeldReleaseReads, p.siteCache.Run, p.usage.Run,
 	} {

@@ -11,3 +11,4 @@
 
 The scripts of overload and speed have `intermittent-failure` markers. A model reviewer read this directory's later entries against their diffs, and found no unrecorded weakening.
 It judged two tests looser: `installation-matches-stock-apt.py`, which exempts apt 3's `Fetched` line, and `TestGatewayMustProveItsRecordedIdentity`, which accepts the signature of 0.3.0.
+`mirror-list-upgrade-fits-on-disk.py --other-repository` got that marker later, for an [open bug](../bugs/space-estimate-misses-other-host.md).

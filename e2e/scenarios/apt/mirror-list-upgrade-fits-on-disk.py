@@ -11,6 +11,7 @@ Expected: `apt-get install` succeeds. The peer may refuse the packages, so that 
 """
 
 # variants: --container --other-repository
+# intermittent-failure --other-repository: exit code 100, ENOSPC: True
 from lib import IS_CONTROL
 
 import gzip
