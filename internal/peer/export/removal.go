@@ -41,17 +41,16 @@ func (e *Exporter) RemoveLinks(generation catalog.Reader, contentHash index.Hash
 	e.HandleRemoval(contentHash)
 	defer e.HandleRemoval(contentHash) // A concurrent export may have linked the content again.
 	paths := []string{index.FormatObjectPath(contentHash)}
-	directories := []string{e.directory, e.stagingDirectory}
 	records, _ := generation.ListRecordsByHash(contentHash)
 	for _, record := range records {
 		paths = append(paths, record.Path)
 		if record.Retired && e.isStoreLink(filepath.Join(e.stagingDirectory, record.Path), contentHash) &&
-			record.RetiredGeneration > readTreeGeneration(e.stagingDirectory) && !e.tryEndStagingReads() {
-			directories = directories[:1]
+			record.RetiredGeneration > readTreeGeneration(e.stagingDirectory) {
+			e.tryEndStagingReads()
 		}
 	}
 	for _, relativePath := range paths {
-		for _, directory := range directories {
+		for _, directory := range []string{e.directory, e.stagingDirectory} {
 			fullPath := filepath.Join(directory, relativePath)
 			if e.isStoreLink(fullPath, contentHash) && !isInMount(directory, relativePath) {
 				_ = os.Remove(fullPath)
@@ -60,16 +59,13 @@ func (e *Exporter) RemoveLinks(generation catalog.Reader, contentHash index.Hash
 	}
 }
 
-// tryEndStagingReads reports whether a file that the staging tree's indexes list may leave that tree now.
-// Otherwise the next update deletes it.
-func (e *Exporter) tryEndStagingReads() bool {
+// tryEndStagingReads calls endStagingReads, or leaves that to the next update if mutex is held.
+func (e *Exporter) tryEndStagingReads() {
 	e.breaksStagingTree.Store(true)
-	if !e.mutex.TryLock() {
-		return false
+	if e.mutex.TryLock() {
+		defer e.mutex.Unlock()
+		_ = e.endStagingReads() // The deletion must proceed, because only it can end a full disk.
 	}
-	defer e.mutex.Unlock()
-	err := e.endStagingReads()
-	return err == nil || isDiskFull(err) // Only a deletion can end a full disk.
 }
 
 // endStagingReads makes a copy of the previous generation fail, if it would lack a listed file. The caller holds mutex.
