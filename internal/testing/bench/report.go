@@ -168,6 +168,7 @@ type UpgradeResult struct {
 	Refresh           Seconds      `json:"refresh_seconds"`
 	FirstFile         Seconds      `json:"first_file_seconds"`
 	Wait              Seconds      `json:"wait_seconds"`
+	OwnBound          Seconds      `json:"own_bound_seconds"`
 	Error             string       `json:"error,omitempty"`
 	NotableFiles      []FileResult `json:"notable_files"`
 

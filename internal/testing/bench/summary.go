@@ -88,10 +88,10 @@ func (r *run) describeUpgrades() []UpgradeResult {
 			requesterCounts[file]++
 		}
 	}
-	results := slices.Clone(r.results)
+	results, bounds := slices.Clone(r.results), r.trace.ComputeJobBounds()
 	for upgradeIndex, upgrade := range r.trace.Upgrades {
 		result := &results[upgradeIndex]
-		result.upgradeIndex = upgradeIndex
+		result.upgradeIndex, result.OwnBound = upgradeIndex, Seconds(bounds[upgradeIndex])
 		result.MachineIndex, result.StartSeconds = upgrade.MachineIndex, upgrade.Start.Seconds()
 		result.Bytes, result.FileCount = workload.SumSizes(upgrade.Files), len(upgrade.Files)
 		files := make([]FileResult, len(upgrade.Files))

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -33,6 +34,9 @@ func (r *Report) FormatSummary() string {
 		fmt.Fprintf(&text, "; wire_time=%.2f %s", r.targets.WireTime,
 			r.targets.FormatServerBytes(r.ServerBytes.Total, r.ServerBytes.Origin, all.Reported.mapReasons()))
 	}
+	if r.hasJobLimits() {
+		fmt.Fprintf(&text, " %v", r.targets.ComputeJobLateness(r.listWaits()))
+	}
 	if r.Options.ReplicaCount > 0 {
 		fmt.Fprintf(&text, " replica_copies_mb=%.1f", convertToMegabytes(r.ServerBytes.ReplicaCopies))
 	}
@@ -46,6 +50,8 @@ func (r *Report) FormatSummary() string {
 	}
 	return text.String()
 }
+
+func (r *Report) hasJobLimits() bool { return r.targets != nil && r.targets.HasJobLimits }
 
 // FormatTables returns the whole report as text.
 func (r *Report) FormatTables() string {
@@ -83,17 +89,22 @@ func (r *Report) writeSlowestUpgrades(table io.Writer) {
 	fmt.Fprintln(table, "Slowest upgrades; a file is: #position MB g(eneration) h(olders)@their Mbit/s r(equesters) "+
 		"+seconds after the previous file")
 	fmt.Fprintln(table,
-		"peer\tclass\tlag\tstart\tMB\tfiles\trefresh\tfirst\twait\tserver MB\tlargest files, and the slowest")
+		"peer\tclass\tlag\tstart\tMB\tfiles\trefresh\tfirst\twait\tbound\tserver MB\tlargest files, and the slowest")
 	upgrades := slices.DeleteFunc(slices.Clone(r.Upgrades), func(upgrade UpgradeResult) bool {
 		return r.Machines[upgrade.MachineIndex].IsDisabled
 	})
+	if r.hasJobLimits() {
+		slices.SortStableFunc(upgrades, func(a, b UpgradeResult) int {
+			return cmp.Compare(b.Wait-1.25*b.OwnBound, a.Wait-1.25*a.OwnBound)
+		})
+	}
 	upgrades = upgrades[:min(len(upgrades), slowestUpgradeCount)]
 	for _, upgrade := range upgrades {
 		machine := r.Machines[upgrade.MachineIndex]
-		fmt.Fprintf(table, "%d\t%s\t%d\t%.1f\t%.1f\t%d\t%.2f\t%.2f\t%.2f\t%.1f",
+		fmt.Fprintf(table, "%d\t%s\t%d\t%.1f\t%.1f\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.1f",
 			upgrade.MachineIndex, machine.Class, machine.Lag, upgrade.StartSeconds,
 			convertToMegabytes(upgrade.Bytes), upgrade.FileCount, upgrade.Refresh, upgrade.FirstFile, upgrade.Wait,
-			convertToMegabytes(machine.Reported.sumFromServers()))
+			upgrade.OwnBound, convertToMegabytes(machine.Reported.sumFromServers()))
 		for _, file := range upgrade.NotableFiles {
 			fmt.Fprintf(table, "\t#%d %.2f g%d h%d@%.0f r%d +%.1f",
 				file.Position, convertToMegabytes(file.Size), file.Generation,

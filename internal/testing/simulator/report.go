@@ -67,6 +67,15 @@ func (r *Result) countAboveSpeedFloor(targets workload.Targets) (count int) {
 	return count
 }
 
+// ComputeJobLateness compares each wait with the job's own bound.
+func (r *Result) ComputeJobLateness(targets workload.Targets) workload.JobLateness {
+	waits := make([]float64, len(r.Upgrades))
+	for _, upgrade := range r.Upgrades {
+		waits[upgrade.upgradeIndex] = convertToSeconds(upgrade.Wait)
+	}
+	return targets.ComputeJobLateness(waits)
+}
+
 // ListMisses returns the names of the targets that the run did not meet.
 func (r *Result) ListMisses(targets workload.Targets) (names []string) {
 	addMiss := func(name string, isMissed bool) {
@@ -82,6 +91,11 @@ func (r *Result) ListMisses(targets workload.Targets) (names []string) {
 	addMiss("time_to_fix", r.computeTimeToFix() > targets.MaxTimeToFix)
 	addMiss("floor", targets.HasSpeedFloor && p99 > targets.EstimatedFloorP99)
 	addMiss("job_floor", targets.HasSpeedFloorPerJob && r.countAboveSpeedFloor(targets) > len(r.Upgrades)/100)
+	if targets.HasJobLimits {
+		lateness := r.ComputeJobLateness(targets)
+		addMiss("late_jobs", lateness.LateCount > lateness.MaxLateCount)
+		addMiss("very_late_jobs", lateness.VeryLateCount > 0)
+	}
 	addMiss("server", float64(r.ServerBytes) > targets.MaxServerBytes)
 	addMiss("origin", float64(r.OriginBytes) > targets.MaxOriginBytes)
 	addMiss("payload", r.ComputePayloadRatio() > workload.MaxPayloadRatio)
@@ -119,6 +133,9 @@ func (r *Result) FormatSummary(trace *workload.Trace, targets workload.Targets) 
 	fmt.Fprintf(&text, " bound=%.2f wire_time=%.2f p99_limit=%.2f mirrors_p99=%.2f above_floor=%d unfinished=%d",
 		targets.Bound, targets.WireTime, targets.MaxP99, targets.MirrorP99, r.countAboveSpeedFloor(targets),
 		r.UnfinishedCount)
+	if targets.HasJobLimits {
+		fmt.Fprintf(&text, " %v", r.ComputeJobLateness(targets))
+	}
 	fmt.Fprintf(&text, " %s", targets.FormatServerBytes(r.ServerBytes, r.OriginBytes, r.ServerBytesByReason))
 	fmt.Fprintf(&text, " payload=%.3f relayed_mb=%.1f misses=%s", r.ComputePayloadRatio(),
 		float64(r.RelayedBytes)/megabyte, cmp.Or(strings.Join(r.ListMisses(targets), ","), "none"))
@@ -143,6 +160,18 @@ func (r *Result) FormatDetails(trace *workload.Trace) string {
 	nearP99 := r.Upgrades[firstIndex:][:min(slowestUpgradeCount, len(r.Upgrades))]
 	for _, upgrade := range slices.Concat(slowest, nearP99) {
 		text.WriteString(upgrade.formatLine(trace, len(holders[upgrade.LastFile])))
+	}
+	return text.String()
+}
+
+// FormatLateJobs returns one line for each job above 1.25 x its own bound + 3 s, by descending wait.
+func (r *Result) FormatLateJobs(trace *workload.Trace, targets workload.Targets) string {
+	var text strings.Builder
+	holders := trace.MapHolders()
+	for _, upgrade := range r.Upgrades {
+		if bound := targets.JobBounds[upgrade.upgradeIndex]; workload.IsJobLate(convertToSeconds(upgrade.Wait), bound) {
+			fmt.Fprintf(&text, "late: bound %.1f s, %s", bound, upgrade.formatLine(trace, len(holders[upgrade.LastFile])))
+		}
 	}
 	return text.String()
 }

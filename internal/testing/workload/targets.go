@@ -31,6 +31,9 @@ type Targets struct {
 	HasSpeedFloor bool
 	// HasSpeedFloorPerJob is set if 99% of the jobs must be within [Targets.ComputeSpeedFloor].
 	HasSpeedFloorPerJob bool
+	// JobBounds is from [Trace.ComputeJobBounds]. HasJobLimits is set if the limits of [JobLateness] apply.
+	JobBounds    []float64
+	HasJobLimits bool
 
 	holderAwareBound float64
 	// hasManyHolders is indexed like the trace's upgrades.
@@ -48,7 +51,7 @@ func (s Scenario) ComputeTargets(trace *Trace) Targets {
 		CompulsoryBytes: float64(compulsoryBytes), DemandBytes: float64(trace.ComputeDemand()),
 		PrefetchOnlyBytes: float64(compulsoryBytes - trace.sumUnheldSizes(trace.Upgrades)),
 		MaxP99:            math.Inf(1), MaxServerBytes: math.Inf(1), MaxOriginBytes: math.Inf(1),
-		MaxTimeToFix: math.Inf(1),
+		MaxTimeToFix: math.Inf(1), JobBounds: trace.ComputeJobBounds(),
 	}
 	floors := make([]float64, len(mirrorWaits))
 	for upgradeIndex, upgrade := range trace.Upgrades {
