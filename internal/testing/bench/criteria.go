@@ -66,7 +66,8 @@ func (r *Report) requireTargets(targets workload.Targets) {
 	requireIfLimited("origin MB", convertToMegabytes(r.ServerBytes.Origin), targets.MaxOriginBytes/megabyte)
 	if targets.HasJobLimits {
 		lateness := targets.ComputeJobLateness(r.listWaits())
-		r.RequireAtMost("jobs above 1.25 x their bound + 3 s", float64(lateness.LateCount), float64(lateness.MaxLateCount))
+		r.RequireAtMost("jobs above 1.25 x their bound + 3 s",
+			float64(lateness.LateCount), float64(lateness.MaxLateCount))
 		r.RequireAtMost("jobs above 2 x their bound + 5 s", float64(lateness.VeryLateCount), 0)
 	}
 	// With several publishes, prefetch also downloads versions that no upgrade needs.

@@ -170,7 +170,8 @@ func (r *Result) FormatLateJobs(trace *workload.Trace, targets workload.Targets)
 	holders := trace.MapHolders()
 	for _, upgrade := range r.Upgrades {
 		if bound := targets.JobBounds[upgrade.upgradeIndex]; workload.IsJobLate(convertToSeconds(upgrade.Wait), bound) {
-			fmt.Fprintf(&text, "late: bound %.1f s, %s", bound, upgrade.formatLine(trace, len(holders[upgrade.LastFile])))
+			fmt.Fprintf(&text, "late: bound %.1f s, %s", bound,
+				upgrade.formatLine(trace, len(holders[upgrade.LastFile])))
 		}
 	}
 	return text.String()

@@ -16,7 +16,7 @@ func GenerateStaggeredStorm(config StormConfig) *Trace {
 }
 
 // ComputeJobBounds returns each upgrade's own bound, in seconds: the time of its bytes on its downlink, or the time
-// until one copy of its files without a holder has crossed the origin's link, from the first start on, if that is later.
+// until one copy of its files without a holder has crossed the origin's link, from the first start on, if later.
 func (t *Trace) ComputeJobBounds() []float64 {
 	if len(t.Upgrades) == 0 {
 		return nil
