@@ -25,12 +25,7 @@ const (
 	// maxClientQueueSize disconnects a peer that does not read.
 	maxClientQueueSize = 2 * trackerwire.MaxServerMessageSize
 
-	// Each connection has a token bucket. When it is empty, the tracker stops reading.
-	tokenRate  = 50_000
-	tokenBurst = 400_000
-	// The costs in tokens. A completed or removed key costs one.
-	messageCost        = 250
-	requestCost        = 16
+	// The costs in tokens, besides those that trackerwire defines. A completed or removed key costs one.
 	connectRequestCost = 750
 	// stateCost pays for the verification of three signatures.
 	stateCost = 25_000
@@ -61,7 +56,8 @@ type client struct {
 func (s *server) startClient(ctx context.Context, conn *transport.Conn) {
 	c := &client{
 		id: conn.RemoteID(), address: conn.RemoteAddrPort(),
-		stream: trackerwire.NewStream(conn, maxClientQueueSize), limiter: rate.NewLimiter(tokenRate, tokenBurst),
+		stream:  trackerwire.NewStream(conn, maxClientQueueSize),
+		limiter: rate.NewLimiter(trackerwire.TokenRate, trackerwire.TokenBurst),
 	}
 	c.input = s.inputWatcher.Watch(conn, func() { s.receiveMessages(ctx, c, false) })
 	s.clientTasks.Add(1)
@@ -150,9 +146,9 @@ func (s *server) applyProfile(ctx context.Context, c *client, encoded *trackerpb
 }
 
 func computeCost(message *trackerpb.ClientMessage) int {
-	cost := messageCost + len(message.CompletedKeys) + len(message.RemovedKeys) +
-		requestCost*len(message.Requests.GetKeys()) + connectRequestCost*len(message.ConnectTargets)
-	cost += requestCost * len(message.LateDeltaQuery.GetIds())
+	cost := trackerwire.MessageCost + len(message.CompletedKeys) + len(message.RemovedKeys) +
+		trackerwire.RequestCost*(len(message.Requests.GetKeys())+len(message.LateDeltaQuery.GetIds())) +
+		connectRequestCost*len(message.ConnectTargets)
 	if len(message.State) > 0 {
 		cost += stateCost
 	}

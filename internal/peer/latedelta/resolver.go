@@ -9,19 +9,18 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/trackerwire"
 	"pkgswarm/internal/storage/catalog"
+	"pkgswarm/internal/transfer/demand"
 )
 
-const (
-	// queryDelay batches the deltas of one upgrade.
-	queryDelay = 5 * time.Millisecond
-	// answerTimeout limits the time for which a download waits for one round trip to the tracker.
-	answerTimeout = 500 * time.Millisecond
-)
+// answerTimeout limits the time for which a download waits for one round trip to the tracker.
+const answerTimeout = 500 * time.Millisecond
 
 // Config holds the dependencies of a [Resolver]. All are required.
 type Config struct {
@@ -41,19 +40,21 @@ type Config struct {
 
 // pendingDelta is the state of one pending entry.
 type pendingDelta struct {
+	id   index.DeltaID
 	path string
 	// result is nil until the tracker has sent one.
 	result *index.LateDelta
-	// serial is that of the first query that named the delta on the current connection, or zero.
-	serial uint64
-	// waiterCount is the number of calls that wait for the result.
-	waiterCount int
+	// lookupSerial is that of the query that has looked up the delta on the current connection, or zero if one must.
+	// lastSerial is that of the last query that named it.
+	lookupSerial, lastSerial uint64
+	// waiterCount is the number of calls that wait for the result, and clientCount the part of those with a client.
+	waiterCount, clientCount int
 }
 
 // Resolver is safe for concurrent use.
 type Resolver struct {
 	config Config
-	// changes is notified when a result or answeredSerial changes.
+	// changes is notified when a result or the answered serial changes.
 	changes notify.Broadcast
 
 	segments segmentTable
@@ -66,18 +67,18 @@ type Resolver struct {
 	deltas map[index.DeltaID]*pendingDelta
 	// resultCount counts the received results.
 	resultCount uint64
-	// sentSerial is that of the last query. answeredSerial is that of the last one that needs no further wait.
-	sentSerial, answeredSerial uint64
-	isQueryDue                 bool
-	// hasOmittedDeltas is set if the last query had no room for every delta. Each result makes room.
-	hasOmittedDeltas bool
+	query       queryState
+	limiter     *rate.Limiter
 	// isUnsupported is set while the tracker is one that never sends a result.
 	isUnsupported bool
 }
 
 // New returns a resolver with the saved results.
 func New(config Config) *Resolver {
-	r := &Resolver{config: config, deltas: map[index.DeltaID]*pendingDelta{}}
+	r := &Resolver{
+		config: config, deltas: map[index.DeltaID]*pendingDelta{},
+		limiter: rate.NewLimiter(queryTokenRate, queryTokenBurst),
+	}
 	r.segments.replaceResults(nil)
 	r.loadResults()
 	return r
@@ -111,9 +112,9 @@ func (r *Resolver) describeSegment(blob index.Blob) index.Entry {
 func (r *Resolver) FetchResults(ctx context.Context, pending []index.Entry) {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	r.waitForDeltas(ctx, pending, func(deltas []*pendingDelta) bool {
+	r.waitForDeltas(ctx, pending, true, func(deltas []*pendingDelta) bool {
 		for _, delta := range deltas {
-			if delta.result == nil && (delta.serial == 0 || delta.serial > r.answeredSerial) {
+			if delta.result == nil && (delta.lookupSerial == 0 || delta.lookupSerial > r.query.answeredSerial) {
 				return false
 			}
 		}
@@ -123,7 +124,7 @@ func (r *Resolver) FetchResults(ctx context.Context, pending []index.Entry) {
 
 // WaitForAny returns once Resolve knows one of the pending entries, or ctx ends.
 func (r *Resolver) WaitForAny(ctx context.Context, pending []index.Entry) {
-	r.waitForDeltas(ctx, pending, func(deltas []*pendingDelta) bool {
+	r.waitForDeltas(ctx, pending, false, func(deltas []*pendingDelta) bool {
 		for _, delta := range deltas {
 			if delta.result != nil {
 				return true
@@ -134,17 +135,26 @@ func (r *Resolver) WaitForAny(ctx context.Context, pending []index.Entry) {
 }
 
 // waitForDeltas asks for the results of pending, and calls isDone with mutex held after each change.
-func (r *Resolver) waitForDeltas(ctx context.Context, pending []index.Entry, isDone func([]*pendingDelta) bool) {
+// With needsLookup or a client, it asks at once for each one that the last query did not name.
+func (r *Resolver) waitForDeltas(
+	ctx context.Context, pending []index.Entry, needsLookup bool, isDone func([]*pendingDelta) bool,
+) {
 	var deltas []*pendingDelta
+	clientCount := int(min(demand.FromContext(ctx).Client, 1))
 	r.mutex.Lock()
 	for _, entry := range pending {
 		id := index.DeriveDeltaID(entry.Path)
 		if r.deltas[id] == nil {
-			r.deltas[id] = &pendingDelta{path: entry.Path}
+			r.deltas[id] = &pendingDelta{id: id, path: entry.Path}
 		}
-		deltas = append(deltas, r.deltas[id])
-		if r.deltas[id].waiterCount++; r.deltas[id].result == nil && r.deltas[id].serial == 0 {
-			r.scheduleQuery()
+		delta := r.deltas[id]
+		deltas = append(deltas, delta)
+		delta.waiterCount, delta.clientCount = delta.waiterCount+1, delta.clientCount+clientCount
+		if delta.result == nil && !r.isSubscribed(delta) {
+			if needsLookup || clientCount > 0 {
+				delta.lookupSerial = 0
+			}
+			r.scheduleQuery(queryDelay)
 		}
 	}
 	r.mutex.Unlock()
@@ -156,50 +166,7 @@ func (r *Resolver) waitForDeltas(ctx context.Context, pending []index.Entry, isD
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, delta := range deltas {
-		delta.waiterCount--
-	}
-}
-
-// scheduleQuery needs mutex.
-func (r *Resolver) scheduleQuery() {
-	if !r.isQueryDue {
-		r.isQueryDue = true
-		time.AfterFunc(queryDelay, r.sendQuery)
-	}
-}
-
-// sendQuery names the deltas without a result: as many as fit, and first those that are awaited but were not named.
-func (r *Resolver) sendQuery() {
-	defer r.changes.NotifyAll()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.isQueryDue = false
-	r.sentSerial++
-	var newIDs, earlierIDs []index.DeltaID
-	for id, delta := range r.deltas {
-		switch {
-		case delta.result != nil:
-		case delta.serial != 0:
-			earlierIDs = append(earlierIDs, id)
-		case delta.waiterCount > 0:
-			newIDs = append(newIDs, id)
-		}
-	}
-	ids := append(newIDs, earlierIDs...)
-	r.hasOmittedDeltas = len(ids) > trackerwire.MaxLateDeltaCount
-	for idIndex, id := range ids {
-		if delta := r.deltas[id]; idIndex >= trackerwire.MaxLateDeltaCount {
-			delta.serial = 0
-		} else if delta.serial == 0 {
-			delta.serial = r.sentSerial
-		}
-	}
-	if len(ids) == 0 {
-		return
-	}
-	isConnected, isSupported := r.config.SendQuery(ids[:min(len(ids), trackerwire.MaxLateDeltaCount)], r.sentSerial)
-	if r.isUnsupported = isConnected && !isSupported; !isSupported {
-		r.answeredSerial = r.sentSerial
+		delta.waiterCount, delta.clientCount = delta.waiterCount-1, delta.clientCount-clientCount
 	}
 }
 
@@ -209,8 +176,8 @@ func (r *Resolver) HandleConnect() {
 	defer r.mutex.Unlock()
 	r.isUnsupported = false
 	for _, delta := range r.deltas {
-		if delta.serial = 0; delta.result == nil && delta.waiterCount > 0 {
-			r.scheduleQuery()
+		if delta.lookupSerial = 0; delta.result == nil && delta.waiterCount > 0 {
+			r.scheduleQuery(queryDelay)
 		}
 	}
 }
@@ -230,16 +197,19 @@ func (r *Resolver) HandleResults(documents [][]byte, answeredSerial uint64) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.answeredSerial = max(r.answeredSerial, min(answeredSerial, r.sentSerial))
+	q := &r.query
+	q.answeredSerial = max(q.answeredSerial, min(answeredSerial, q.sentSerial))
 	for _, result := range results {
 		if delta := r.deltas[result.ID]; delta != nil {
+			if delta.result == nil && r.isSubscribed(delta) {
+				if q.subscribedCount--; q.subscribedCount == trackerwire.MaxLateDeltaCount/2 {
+					r.scheduleQuery(queryDelay) // The results have made room for omitted deltas.
+				}
+			}
 			r.resultCount++
 			delta.result = &result
 			r.segments.addResult(&result)
 		}
-	}
-	if r.hasOmittedDeltas && len(results) > 0 {
-		r.scheduleQuery()
 	}
 }
 
@@ -259,8 +229,8 @@ func (r *Resolver) HandleSwitch() {
 		case delta.waiterCount == 0 && (isObsolete || isEmpty):
 			delete(r.deltas, id)
 		case isEmpty && !isObsolete:
-			delta.result, delta.serial = nil, 0
-			r.scheduleQuery()
+			delta.result, delta.lookupSerial = nil, 0
+			r.scheduleQuery(queryDelay)
 		}
 	}
 	r.segments.replaceResults(r.deltas)

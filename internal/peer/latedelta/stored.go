@@ -110,7 +110,7 @@ func (r *Resolver) loadResults() {
 	}
 	for path, segments := range saved {
 		if id := index.DeriveDeltaID(path); r.config.IsStored(segments[0].SHA256) && r.mayBePending(path) {
-			r.deltas[id] = &pendingDelta{path: path, result: &index.LateDelta{ID: id, Segments: segments}}
+			r.deltas[id] = &pendingDelta{id: id, path: path, result: &index.LateDelta{ID: id, Segments: segments}}
 		}
 	}
 	r.segments.replaceResults(r.deltas)
