@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire/sessionpb"
 )
 
@@ -33,6 +34,41 @@ func TestOverloadedUploaderClosesTheSessionBeforeItIsBanned(t *testing.T) {
 		}
 		if !errors.Is(r.disconnectReason, expected) {
 			t.Errorf("maxRate %d: expected disconnect reason %v, actual %v", maxRate, expected, r.disconnectReason)
+		}
+	}
+}
+
+func TestUploaderClosesTheSessionInTimeAlthoughAnAnswerOrAReceiptIsLate(t *testing.T) {
+	const lossTime = 14 * time.Second
+	for name, test := range map[string]struct{ answerDelay, receiptDelay time.Duration }{
+		"late receipt": {0, lossTime},
+		"lost receipt": {0, time.Hour},
+		"late answer":  {lossTime, time.Hour},
+		"lost answer":  {time.Hour, time.Hour},
+	} {
+		r := newRecorder()
+		r.SetUploadPolicy(UploadPolicy{Enabled: true, MaxRate: 256})
+		r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(storedBlob.Key)}})
+		n, startTime := r.neighbors.get(neighborID), r.now
+		n.offers[0].credit = 2 * index.MinPieceSize
+		if test.answerDelay > 0 {
+			r.uploadLimit.nextSendTime = r.now + time.Hour
+		}
+		for elapsed := time.Duration(0); r.disconnectReason == nil; elapsed += time.Second {
+			if elapsed == test.answerDelay {
+				accepted := []*sessionpb.PieceList{{Key: uint64(storedBlob.Key), Indexes: []int32{0, 1}}}
+				r.receive(&sessionpb.Message{Answers: []*sessionpb.Answer{{Accepted: accepted}}})
+			} else if elapsed == test.receiptDelay {
+				r.receive(&sessionpb.Message{ReceiptCount: 1})
+			}
+			r.prepareMessage(n)
+			r.advanceBy(time.Second)
+		}
+		// The neighbor counts the silence before the close as up to stallThreshold.
+		limit := maxActiveTimeWithoutPiece - stallThreshold
+		if activeTime := n.lastSentAt - startTime; activeTime > limit || !errors.Is(r.disconnectReason, ErrOverloaded) {
+			t.Errorf("%s: expected messages for at most %v and reason %v, actual %v and %v",
+				name, limit, ErrOverloaded, activeTime, r.disconnectReason)
 		}
 	}
 }
