@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -87,13 +88,22 @@ func (p *peer) runNeighborRedials(ctx context.Context) {
 	})
 }
 
-// runContactSaving writes the past neighbors and the uplink periodically, if they have changed, and when ctx ends.
+// estimateSwarmSize returns the saved estimate until a tracker reports one.
+func (p *peer) estimateSwarmSize() int {
+	return cmp.Or(p.tracker.SwarmSize(), p.local.State().SwarmSize)
+}
+
+// runContactSaving writes the past neighbors, the swarm's size and the uplink periodically, if they have changed, and
+// when ctx ends.
 func (p *peer) runContactSaving(ctx context.Context) {
+	// swarmSizeStep rounds the size down, so that small changes cause no write.
+	const swarmSizeStep = 500
 	for isRunning := true; isRunning; {
 		isRunning = notify.WaitForDelay(ctx, contactSavingInterval)
-		stats := p.exchange.Stats()
+		stats, swarmSize := p.exchange.Stats(), p.estimateSwarmSize()
 		p.local.UpdateOrLog(func(state *localstate.State) {
 			state.Contacts = p.heads.ListContacts()
+			state.SwarmSize = max(swarmSize-swarmSize%swarmSizeStep, min(swarmSize, 1))
 			state.RecordUplink(localstate.Uplink{Network: stats.Network, Rate: stats.UplinkRate})
 		})
 	}

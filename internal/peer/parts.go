@@ -36,7 +36,7 @@ func (p *peer) createHeadSource() *headsource.Source {
 			defer pool.Close()
 			return pool.IsAbsentEverywhere(ctx, export.MarkerPath)
 		},
-		EstimateSwarmSize: func() int { return p.tracker.SwarmSize() },
+		EstimateSwarmSize: p.estimateSwarmSize,
 		ConnectNeighbors:  p.connectNeighbors,
 		OnProgress:        p.handleHeadProgress,
 		OnStateChange: func() {

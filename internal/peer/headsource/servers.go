@@ -18,14 +18,19 @@ func (s *Source) listServers() []string {
 
 // queryServers adopts the states at serverURLs, and calls onConfirmation for each that has the newest head.
 // A large swarm first asks the origin and a sample, and the other servers only if the origin does not confirm.
+// While the size is unknown, the tracker has sampleTimeout to report it.
 func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfirmation func(isOrigin bool)) {
 	query := &serverQuery{Source: s, roster: s.config.States.Roster(), onConfirmation: onConfirmation}
-	if s.config.EstimateSwarmSize() >= smallSwarmSize && len(serverURLs) > polledServerCount {
+	size := s.config.EstimateSwarmSize()
+	if (size == 0 || size >= smallSwarmSize) && len(serverURLs) > polledServerCount {
 		isOrigin := func(serverURL string) bool { return serverURL == query.roster.OriginURL }
 		serverURLs = slices.DeleteFunc(SampleItems(serverURLs, len(serverURLs)), isOrigin)
 		query.startRequests(ctx, append(serverURLs[:polledServerCount-1:polledServerCount-1], query.roster.OriginURL))
-		s.changes.WaitWithTimeout(ctx, sampleTimeout, query.isOriginDone.Load)
-		if serverURLs = serverURLs[polledServerCount-1:]; query.hasOriginConfirmed.Load() {
+		s.changes.WaitWithTimeout(ctx, sampleTimeout, func() bool {
+			size = s.config.EstimateSwarmSize()
+			return query.isOriginDone.Load() && (size > 0 || !query.hasOriginConfirmed.Load())
+		})
+		if serverURLs = serverURLs[polledServerCount-1:]; query.hasOriginConfirmed.Load() && size >= smallSwarmSize {
 			serverURLs = nil
 		}
 	}

@@ -231,6 +231,24 @@ func TestLargeSwarmAsksEveryServerOnlyIfTheOriginDoesNotConfirm(t *testing.T) {
 	}
 }
 
+func TestQueryWaitsForTheTrackersReportOfAnUnknownSwarmSize(t *testing.T) {
+	otherMirrorURLs := []string{mirrorURL + "/a", mirrorURL + "/b", mirrorURL + "/c", mirrorURL + "/d"}
+	for reportedSize, expectedCount := range map[int64]int64{0: 6, 100: 6, 200_000: polledServerCount} {
+		testcheck.RunInBubble(t, func(t *testing.T) {
+			f := startSource(t, network{trackerclient.ErrDisconnected, 2, 2}, otherMirrorURLs...)
+			f.queriedServerCount.Store(0)
+			time.AfterFunc(sampleTimeout-time.Millisecond, func() {
+				f.swarmSize.Store(reportedSize)
+				f.changes.NotifyAll()
+			})
+			f.queryServers(t.Context(), f.listServers(), func(bool) {})
+			if actual := f.queriedServerCount.Load(); actual != expectedCount {
+				t.Errorf("size %d: queried servers: expected %d, actual %d", reportedSize, expectedCount, actual)
+			}
+		})
+	}
+}
+
 func TestNeitherANeighborNorAStaleMirrorMakesThePeerCurrent(t *testing.T) {
 	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := startSource(t, network{trackerclient.ErrDisconnected, refusing, 1})

@@ -54,6 +54,8 @@ type State struct {
 	UsedIndexes map[string]int64 `json:"used_indexes"`
 	// Contacts lists reachable peers, newest last, for use without a tracker.
 	Contacts []discovery.Contact `json:"contacts"`
+	// SwarmSize is the last estimate of the number of online peers, or zero.
+	SwarmSize int `json:"swarm_size,omitempty"`
 	// Uplinks lists the upload rates of recent networks, newest last.
 	Uplinks UplinkList `json:"uplinks,omitempty"`
 	// UploadUsage counts against the monthly upload limit.
