@@ -7,8 +7,6 @@ Expected: the second peer has its package before the first has received 8 MB mor
 In the control, the first peer requests nothing.
 """
 # variants: --holder
-# intermittent-failure: bytes at the second peer: expected
-# intermittent-failure --holder: bytes at the second peer: expected
 
 from lib import IS_CONTROL
 

@@ -35,7 +35,7 @@ const (
 func (p *Pacer) adjustRate(now, delay time.Duration) {
 	interval := min(now-p.sampledAt, delaySampleLifetime)
 	previousRate := p.pacingRate
-	p.sampledAt = now
+	p.sampledAt, p.queueDelay = now, delay
 	// A piece occupies the link for some time even without a standing queue.
 	target := targetDelay + min(ComputeTransferTime(burstAllowance/2, p.capacity), 2*targetDelay)
 	if delay > target/2 {

@@ -35,6 +35,8 @@ type uplink struct {
 	queue        []queuedPiece
 	queuedBytes  int
 	offeredBytes int // credit of unanswered offers
+	// basesCheckedAt is when the neighbors were last searched for paths without a delay base.
+	basesCheckedAt time.Duration
 	// acceptance is the average share of offered credit that is accepted. Less than minAcceptance is not expected.
 	acceptance, minAcceptance float64
 }
