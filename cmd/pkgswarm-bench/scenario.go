@@ -23,6 +23,7 @@ type scenarioCommand struct {
 	machineCount    int
 	roundTrips      []time.Duration
 	publishInterval time.Duration
+	lastStart       time.Duration
 	outputDirectory string
 	isBrief         bool
 }
@@ -47,6 +48,7 @@ func (s *scenarioCommand) addFlags(flags *pflag.FlagSet) {
 	options := &s.options
 	flags.IntVar(&s.machineCount, "peers", 0, "`COUNT` of machines, unless the scenario fixes it")
 	addPublishIntervalFlag(flags, &s.publishInterval)
+	flags.DurationVar(&s.lastStart, "last-start", 0, "omit the jobs that start later than this (default: none)")
 	flags.UintSliceVar(&s.seeds, "seed", []uint{1}, "seeds of the traces, one run each")
 	flags.Var(config.NewEnum(&options.System, bench.Pkgswarm, bench.Nginx, bench.Libtorrent), "system",
 		"system to measure")
@@ -93,6 +95,13 @@ func (s *scenarioCommand) runScenario(command *cobra.Command, _ []string) error 
 	s.machineCount = cmp.Or(s.machineCount, s.scenario.MachineCount)
 	if len(s.roundTrips) > 0 {
 		s.options.RoundTrips = &workload.RoundTripRange{Min: slices.Min(s.roundTrips), Max: slices.Max(s.roundTrips)}
+	}
+	if generateTrace := s.scenario.GenerateTrace; s.lastStart > 0 {
+		s.scenario.GenerateTrace = func(config workload.StormConfig) *workload.Trace {
+			trace := generateTrace(config)
+			trace.RemoveUpgradesAfter(s.lastStart)
+			return trace
+		}
 	}
 	var failedNames []string
 	printReport := func(report *bench.Report) error {

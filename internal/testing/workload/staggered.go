@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -13,6 +14,11 @@ func GenerateStaggeredStorm(config StormConfig) *Trace {
 	config.Servers.OriginUplink = Rate(s.drawUniform(300, 1000)) * Mbit
 	config.Servers.MirrorSyncDelay = scaleDuration(time.Second, s.drawUniform(20, 60))
 	return generateStormWithPackage(config, int64(s.drawUniform(50e6, 100e6)))
+}
+
+// RemoveUpgradesAfter removes the upgrades that start after lastStart. Their machines stay online.
+func (t *Trace) RemoveUpgradesAfter(lastStart time.Duration) {
+	t.Upgrades = slices.DeleteFunc(t.Upgrades, func(upgrade Upgrade) bool { return upgrade.Start > lastStart })
 }
 
 // ComputeJobBounds returns each upgrade's own bound, in seconds: the time of its bytes on its downlink, or the time
