@@ -13,7 +13,7 @@ func main() {
 	root := &cobra.Command{Use: "pkgswarm-bench", Short: "Measure pkgswarm on seeded workloads"}
 	root.AddCommand(newScenarioCommands()...)
 	root.AddCommand(newBufferbloatCommand(), newGatewayLoadCommand())
-	root.AddCommand(newTrackerCommand())
+	root.AddCommand(newTrackerCommand(), newOverloadCommand())
 	root.AddCommand(newDownloadPairsCommand(), newDeltaCodecCommand())
 	root.AddCommand(newFaultsCommand(), newLiesCommand(), newRollingUpgradeCommand())
 	root.AddCommand(newLongevityCommands()...)

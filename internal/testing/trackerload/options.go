@@ -23,7 +23,7 @@ func NewOptions(flags *flag.FlagSet) *Options {
 	flags.IntVar(&o.PeerCount, "peers", 19_000, "`COUNT` of connected peers")
 	flags.IntVar(&o.WaitingCount, "waiting", 19_000, "`COUNT` of the peers that run apt; the others prefetch")
 	flags.StringVar(&o.Fault, "fault", FaultNone,
-		"`FAULT` in the middle of the window: none, kill or pause of one tracker, or restart of all")
+		"`FAULT` in the middle of the window: none; kill, pause or stall (for 8 s) of one tracker; or restart of all")
 	flags.Uint64Var(&storm.Seed, "seed", storm.Seed, "`SEED` of the workload")
 	flags.IntVar(&storm.MachineCount, "recorded-peers", storm.MachineCount, "`COUNT` of simulated machines")
 	flags.DurationVar(&storm.Window, "window", storm.Window, "`DURATION` within which apt starts")

@@ -30,9 +30,10 @@ import (
 // The values of [Config.Fault].
 const (
 	FaultNone = "none"
-	// FaultKill and FaultPause concern the first tracker, and FaultRestart all.
+	// FaultRestart concerns all trackers, and the others the first. FaultStall is a pause of stallDuration.
 	FaultKill    = "kill"
 	FaultPause   = "pause"
+	FaultStall   = "stall"
 	FaultRestart = "restart"
 )
 
@@ -43,6 +44,7 @@ const (
 	// spareDescriptorCount covers reachability tests and failovers.
 	spareDescriptorCount = 1000
 	generatorGCPercent   = 200
+	stallDuration        = 8 * time.Second
 	phaseTimeout         = time.Minute
 	probeTimeout         = 25 * time.Second
 	// replyTimeout limits the wait for replies after the last announce.
@@ -76,7 +78,8 @@ func (c Config) validate() error {
 			"and no more waiting peers than peers",
 			c.Cluster.TrackerCount, c.TrackerCoreCount, c.PeerCount, c.WaitingCount)
 	}
-	if faults := []string{FaultNone, FaultKill, FaultPause, FaultRestart}; !slices.Contains(faults, c.Fault) {
+	faults := []string{FaultNone, FaultKill, FaultPause, FaultStall, FaultRestart}
+	if !slices.Contains(faults, c.Fault) {
 		return fmt.Errorf("unknown fault %q, expected one of %q", c.Fault, faults)
 	}
 	if c.MultiplexedTrackerBinary != "" {
@@ -143,8 +146,9 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		// The generator keeps off the trackers' cores.
 		coreCount := runtime.NumCPU() - firstCore
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(coreCount))
-		defer func() { _ = pinProcess(os.Getpid(), 0, runtime.NumCPU()) }() // The result is complete by then.
-		if err := pinProcess(os.Getpid(), firstCore, coreCount); err != nil {
+		// The result is complete when this can fail.
+		defer func() { _ = testbed.PinProcess(os.Getpid(), 0, runtime.NumCPU()) }()
+		if err := testbed.PinProcess(os.Getpid(), firstCore, coreCount); err != nil {
 			return Result{}, err
 		}
 	}

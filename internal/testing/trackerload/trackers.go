@@ -6,14 +6,11 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/testing/testbed"
 )
@@ -44,28 +41,6 @@ type trackerSet struct {
 	peakResidentBytes int64
 	// busiestCoreCount is the most cores that a tracker used between the last two readings.
 	busiestCoreCount float64
-}
-
-// pinProcess restricts every thread of a process to coreCount cores, starting at firstCore.
-func pinProcess(processID, firstCore, coreCount int) error {
-	var cores unix.CPUSet
-	for offset := range coreCount {
-		cores.Set((firstCore + offset) % runtime.NumCPU())
-	}
-	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
-	if err != nil {
-		return err
-	}
-	for _, thread := range threads {
-		var threadID int
-		if _, err := fmt.Sscan(thread.Name(), &threadID); err != nil {
-			return err
-		}
-		if err := unix.SchedSetaffinity(threadID, &cores); err != nil {
-			return fmt.Errorf("pin thread %d to %d cores: %w", threadID, coreCount, err)
-		}
-	}
-	return nil
 }
 
 // startTrackers starts each of nodes, on its own cores unless config.TrackerCoreCount is zero.
@@ -101,7 +76,7 @@ func (p *trackerProcess) startTracker(ctx context.Context, config Config) (err e
 		})
 	}
 	if err == nil && config.TrackerCoreCount > 0 {
-		err = pinProcess(p.node.Process().PID(), p.firstCore, config.TrackerCoreCount)
+		err = testbed.PinProcess(p.node.Process().PID(), p.firstCore, config.TrackerCoreCount)
 	}
 	return err
 }
@@ -125,6 +100,10 @@ func (s *trackerSet) injectFault(ctx context.Context, fault string) error {
 	case FaultPause:
 		first.node.Pause()
 		first.hasFailed = true
+	case FaultStall:
+		first.node.Pause()
+		defer first.node.Resume()
+		return testbed.SleepUntil(ctx, time.Now().Add(stallDuration))
 	case FaultRestart:
 		var killers sync.WaitGroup
 		for _, process := range s.processes {
