@@ -140,6 +140,8 @@ func (s *serveSettings) runServers(ctx context.Context, logger *slog.Logger) err
 	trackerConfig := tracker.Config{
 		StateDirectory: filepath.Join(directory, serveTrackerDirectoryName), SwarmPath: swarmPath,
 		KeyPath: origin.FormatTrackerKeyPath(directory, 0), Logger: logger.With("role", "tracker"),
+		// The origin's HTTP connections and its sessions each get a quarter too.
+		DescriptorCount: transport.ReadDescriptorLimit() / 4,
 	}
 	if _, err := os.Stat(trackerConfig.KeyPath); errors.Is(err, os.ErrNotExist) {
 		logger.Info("running no tracker, because its key is absent", "path", trackerConfig.KeyPath)

@@ -31,7 +31,7 @@ type StateAnswer struct {
 func QueryState(
 	ctx context.Context, identity *transport.Identity, tracker index.Tracker, version index.StateVersion,
 ) (StateAnswer, error) {
-	conn, err := newDialFunc(identity)(ctx, tracker)
+	conn, err := identity.Dial(ctx, tracker.Address, Protocol, tracker.PublicKey[:], transport.HintAnonymous)
 	if err != nil {
 		return StateAnswer{}, err
 	}

@@ -20,6 +20,8 @@ const (
 	maxQueueLengthPerCore = 32
 	// A busy tracker halves each source count, down to minBusySourceCount. Contacts are most of its work.
 	minBusySourceCount = 3
+	// awaitedHandshakesPerCore handshakes for waiting clients may be in that queue, which does not make it long.
+	awaitedHandshakesPerCore = maxQueueLengthPerCore / 2
 	// Shed work returns after minRetryDelay at the earliest, at retryRatePerCore per second.
 	minRetryDelay    = time.Second
 	retryRatePerCore = 500
@@ -35,10 +37,12 @@ type admission struct {
 	coreCount int
 	// now reads a monotonic clock, and readCPUTime that of the process.
 	now, readCPUTime func() time.Duration
-	// slots limits the concurrent announces. It leaves a core to read and to acknowledge the others.
+	// slots limits the concurrent announces and handshakes. It leaves a core to read and to acknowledge the others.
 	slots       chan struct{}
 	queueLength atomic.Int64
 	shedCount   atomic.Uint64
+	// Each handshake that has or waits for a slot is an element of one of these.
+	serverHandshakes, awaitedHandshakes, backgroundHandshakes chan struct{}
 	// utilizationPercent is the last measurement of isBusy.
 	utilizationPercent atomic.Int64
 
@@ -52,6 +56,9 @@ func newAdmission(coreCount int, now, readCPUTime func() time.Duration) *admissi
 	return &admission{
 		coreCount: coreCount, now: now, readCPUTime: readCPUTime, slots: make(chan struct{}, max(coreCount-1, 1)),
 		measuredAt: now(), measuredTime: readCPUTime(),
+		serverHandshakes:     make(chan struct{}, max(coreCount/2, 1)),
+		awaitedHandshakes:    make(chan struct{}, awaitedHandshakesPerCore*coreCount),
+		backgroundHandshakes: make(chan struct{}, max(coreCount/2, 1)),
 	}
 }
 

@@ -23,7 +23,6 @@ const (
 	// probeTimeout covers one retransmission of the SYN.
 	probeTimeout    = 2500 * time.Millisecond
 	probeRetryDelay = 8 * time.Second
-	maxProbeCount   = 4096
 	// minProbePort keeps the tracker from dialing system services.
 	minProbePort = 1024
 )

@@ -41,8 +41,6 @@ const (
 	DefaultMaxConnectionsPerAddress = 2048
 )
 
-const maxHandshakes = 4096
-
 // VoterDirectoryName is the name of the votes' directory in a state directory.
 const VoterDirectoryName = "quorum"
 
@@ -57,16 +55,19 @@ type Config struct {
 	Listener                 net.Listener
 	MaxConnections           uint
 	MaxConnectionsPerAddress uint
-	Logger                   *slog.Logger
+	// DescriptorCount is the tracker's part of the process's file descriptors. Zero selects all.
+	DescriptorCount int
+	Logger          *slog.Logger
 }
 
 type server struct {
 	// Immutable after newServer.
-	logger    *slog.Logger
-	identity  *transport.Identity
-	swarm     *index.Swarm
-	voter     *quorum.Voter
-	startedAt time.Time
+	logger      *slog.Logger
+	identity    *transport.Identity
+	swarm       *index.Swarm
+	voter       *quorum.Voter
+	startedAt   time.Time
+	descriptors descriptorBudget
 	// probeSlots limits the concurrent reachability tests.
 	probeSlots chan struct{}
 	lateDeltas *lateDeltaTable
@@ -161,9 +162,11 @@ func newServer(config Config) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
+	descriptors := computeDescriptorBudget(cmp.Or(config.DescriptorCount, transport.ReadDescriptorLimit()))
 	s := &server{
 		logger: logger, identity: identity, swarm: swarm, startedAt: time.Now(), lateDeltas: newLateDeltaTable(),
-		probeSlots: make(chan struct{}, maxProbeCount), rosterChanged: make(chan struct{}, 1),
+		descriptors: descriptors, probeSlots: make(chan struct{}, descriptors.probeCount),
+		rosterChanged: make(chan struct{}, 1),
 	}
 	readClock := func() time.Duration { return time.Since(s.startedAt) }
 	s.admission = newAdmission(runtime.GOMAXPROCS(0), readClock, readProcessCPUTime)
@@ -194,15 +197,21 @@ func (s *server) acceptConnections(ctx context.Context, listener net.Listener, c
 	defer s.inputWatcher.Close()
 	defer s.clientTasks.Wait()
 	context.AfterFunc(ctx, s.closeClients)
+	maxConnections := int(cmp.Or(config.MaxConnections, DefaultMaxConnections))
+	if maxConnections > s.descriptors.connectionCount {
+		maxConnections = s.descriptors.connectionCount
+		s.logger.Info("the limit of open files lowers --max-connections", "max_connections", maxConnections)
+	}
 	return transport.Serve(ctx, listener, transport.ServerConfig{
 		Identity: s.identity,
 		Protocols: []string{
 			trackerwire.ClientProtocol, trackerwire.LinkProtocol, trackerwire.StatisticsProtocol, quorum.Protocol,
 			trackerwire.LateDeltaProtocol, usage.Protocol,
 		},
-		MaxConnections:          int(cmp.Or(config.MaxConnections, DefaultMaxConnections)),
+		MaxConnections:          maxConnections,
 		MaxConnectionsPerSource: int(cmp.Or(config.MaxConnectionsPerAddress, DefaultMaxConnectionsPerAddress)),
-		MaxHandshakes:           maxHandshakes,
+		MaxHandshakes:           s.descriptors.pendingCount,
+		Admission:               s.newHandshakeAdmission(),
 		Logger:                  s.logger,
 		Handle: func(conn *transport.Conn) {
 			switch conn.Protocol() {

@@ -4,7 +4,6 @@
 Trigger: 3 trackers run with --max-connections 16, more peers connect than they admit, and the origin restarts.
 Expected: the next publish is acknowledged. The control has the default limit.
 """
-# intermittent-failure: the last of 3 publishes: exit 1
 # slow
 from lib import IS_CONTROL
 

@@ -32,18 +32,22 @@ const (
 	readBufferSize = 64
 )
 
+// ErrSilent is the result of [Stream.WaitForInput] after a timeout.
+var ErrSilent = fmt.Errorf("no response: %w", os.ErrDeadlineExceeded)
+
 var queuePool = sync.Pool{New: func() any { return new([]byte) }}
 
 // Stream sends and receives messages on a connection. Sending never blocks, and
 // an idle stream has no goroutine or buffer for it. All methods except HasInput,
-// Receive and TakeReceivedSize are safe for concurrent use.
+// WaitForInput, Receive and TakeReceivedSize are safe for concurrent use.
 type Stream struct {
 	conn           net.Conn
 	reader         *bufio.Reader
 	queueSizeLimit int
-	// receivedSize belongs to the caller of Receive, and writeDeadline to that of flushQueue.
-	receivedSize  int
-	writeDeadline time.Time
+	// receivedSize and isBetweenMessages belong to the caller of Receive, and writeDeadline to that of flushQueue.
+	isBetweenMessages bool
+	receivedSize      int
+	writeDeadline     time.Time
 
 	mu sync.Mutex
 	// queue is nil while no message waits.
@@ -195,6 +199,18 @@ func (s *Stream) HasInput() bool {
 	return true
 }
 
+// WaitForInput returns nil when the next message has begun. A timeout returns [ErrSilent] and leaves the stream open.
+// Any other failure is like one of Receive.
+func (s *Stream) WaitForInput() error {
+	s.isBetweenMessages = true
+	_, err := s.reader.Peek(1)
+	s.isBetweenMessages = false
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return ErrSilent
+	}
+	return s.closeOnError(err)
+}
+
 // CloseIfSilent applies the timeouts to a stream that no goroutine is reading.
 func (s *Stream) CloseIfSilent(now time.Time) {
 	s.mu.Lock()
@@ -254,7 +270,7 @@ func (r deadlineReader) Read(buffer []byte) (int, error) {
 	s.receivedSize += length
 	s.mu.Lock()
 	s.awaitingResponse = false
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	if errors.Is(err, os.ErrDeadlineExceeded) && !s.isBetweenMessages {
 		// The decoder repeats a read that fails inside a frame, which would start another timeout.
 		s.closeLocked(err)
 	}

@@ -1,13 +1,19 @@
 package transport
 
-import "syscall"
+import (
+	"math"
+	"syscall"
+)
 
-// ComputeConnectionLimit returns the number of HTTP connections, at most maxCount, that leaves three quarters of the
-// process's file descriptors to files and sessions.
-func ComputeConnectionLimit(maxCount int) int {
+// ReadDescriptorLimit returns the number of file descriptors that the process may have.
+func ReadDescriptorLimit() int {
 	var fileLimit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) != nil {
-		return maxCount
+		return math.MaxInt32
 	}
-	return int(min(fileLimit.Cur/4, uint64(maxCount)))
+	return int(min(fileLimit.Cur, math.MaxInt32))
 }
+
+// ComputeConnectionLimit returns the number of connections of one kind, at most maxCount, that leaves three quarters
+// of the process's file descriptors to files and to other kinds.
+func ComputeConnectionLimit(maxCount int) int { return min(ReadDescriptorLimit()/4, maxCount) }

@@ -89,8 +89,10 @@ func (i *Identity) PublicKey() ed25519.PublicKey { return i.publicKey }
 
 // Client performs the client side of the handshake on socket. It accepts any
 // remote key, which the caller must check. On failure it closes socket.
-func (i *Identity) Client(ctx context.Context, socket net.Conn, protocol string) (*Conn, error) {
-	return completeHandshake(ctx, tls.Client(newRecordSocket(socket), i.ensureTLSConfig(protocol)), true)
+// hints are constants such as [HintBackground].
+func (i *Identity) Client(ctx context.Context, socket net.Conn, protocol string, hints ...string) (*Conn, error) {
+	config := i.ensureTLSConfig(append([]string{protocol}, hints...)...)
+	return completeHandshake(ctx, tls.Client(newRecordSocket(socket), config), true)
 }
 
 // Server performs the server side of the handshake on socket, for one of
@@ -100,8 +102,10 @@ func (i *Identity) Server(ctx context.Context, socket net.Conn, protocols ...str
 }
 
 // Dial connects to address (HOST:PORT) and requires the remote end to prove expectedKey.
-func (i *Identity) Dial(ctx context.Context, address, protocol string, expectedKey ed25519.PublicKey) (*Conn, error) {
-	conn, err := i.dialAddress(ctx, address, protocol)
+func (i *Identity) Dial(
+	ctx context.Context, address, protocol string, expectedKey ed25519.PublicKey, hints ...string,
+) (*Conn, error) {
+	conn, err := i.dialAddress(ctx, address, protocol, hints...)
 	if err != nil {
 		return nil, err
 	}
@@ -128,12 +132,12 @@ func (i *Identity) ProbeEndpoint(ctx context.Context, address netip.AddrPort, ex
 	return conn.verifyRemoteID(expectedID)
 }
 
-func (i *Identity) dialAddress(ctx context.Context, address, protocol string) (*Conn, error) {
+func (i *Identity) dialAddress(ctx context.Context, address, protocol string, hints ...string) (*Conn, error) {
 	socket, err := NewHostDialFunc(newDialer())(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return i.Client(ctx, socket, protocol)
+	return i.Client(ctx, socket, protocol, hints...)
 }
 
 func (i *Identity) ensureTLSConfig(protocols ...string) *tls.Config {
@@ -159,5 +163,6 @@ func (i *Identity) newTLSConfig(protocols ...string) *tls.Config {
 		// No certificate authority exists. TLS still verifies that each end owns its certificate's key.
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true,
+		GetConfigForClient: admitClientHello,
 	}
 }

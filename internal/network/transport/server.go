@@ -21,6 +21,13 @@ const (
 // acceptRetryDelay follows a failed accept, such as one without a free file descriptor.
 const acceptRetryDelay = 100 * time.Millisecond
 
+// minUnauthenticatedTime is the time after which a connection without a ClientHello, or a reserved one without a
+// trusted key, may be evicted at its limit.
+const minUnauthenticatedTime = 2 * time.Second
+
+// minSourceBurst connections of one source may await their admission, even if MaxHandshakes is low.
+const minSourceBurst = 64
+
 // ServerConfig configures [Serve].
 type ServerConfig struct {
 	Identity  *Identity
@@ -36,6 +43,9 @@ type ServerConfig struct {
 	// MaxHandshakes limits concurrent handshakes; further connections wait in the
 	// kernel's backlog. One source may use a quarter of it. Zero selects DefaultMaxHandshakes.
 	MaxHandshakes int
+	// Admission is optional. With it, a connection counts toward MaxHandshakes until its ClientHello, and toward
+	// MaxConnections from then on.
+	Admission *HandshakeAdmission
 	// IsAllowed, if not nil, filters remote addresses before the handshake.
 	IsAllowed func(netip.Addr) bool
 	Logger    *slog.Logger
@@ -52,32 +62,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 
 	logger := cmp.Or(config.Logger, slog.Default())
-	maxConnections := cmp.Or(config.MaxConnections, DefaultMaxConnections)
-	maxHandshakes := cmp.Or(config.MaxHandshakes, DefaultMaxHandshakes)
-	connections := NewSourceLimiter(maxConnections, cmp.Or(config.MaxConnectionsPerSource, maxConnections))
-	handshakes := NewSourceLimiter(maxConnections, max(1, maxHandshakes/4))
-	handshakeSlots := make(chan struct{}, maxHandshakes)
-	runHandshake := config.Identity.Server
-	if config.acceptsHolePunch {
-		runHandshake = config.Identity.authenticateAcceptedSocket
-	}
-
-	authenticateSocket := func(socket net.Conn) (*Conn, error) {
-		defer func() { <-handshakeSlots }()
-		source := convertAddress(socket.RemoteAddr()).Addr()
-		if config.IsAllowed != nil && !config.IsAllowed(source) {
-			return nil, fmt.Errorf("source %s: %w", source, ErrForbiddenAddress)
-		}
-		releaseHandshake, err := handshakes.AcquireSlot(source)
-		if err != nil {
-			return nil, err
-		}
-		defer releaseHandshake()
-		return connections.admitConnection(source, func() (*Conn, error) {
-			return runHandshake(ctx, socket, config.Protocols...)
-		})
-	}
-
+	acceptor := newAcceptor(config)
 	for {
 		socket, err := listener.Accept()
 		switch {
@@ -91,16 +76,99 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		handshakeSlots <- struct{}{} // Canceling ctx ends every handshake, so this cannot block forever.
+		refuseSocket := func(cause error) {
+			socket.Close()
+			logger.Debug("refused connection", "error", cause)
+		}
+		slot, err := acceptor.handshakes.WaitForSlot(ctx, convertAddress(socket.RemoteAddr()).Addr(),
+			func() { socket.Close() })
+		if err != nil {
+			refuseSocket(err)
+			continue
+		}
 		handlers.Go(func() {
-			conn, err := authenticateSocket(socket)
+			conn, err := acceptor.authenticateSocket(ctx, socket, slot)
 			if err != nil {
-				socket.Close()
-				logger.Debug("refused connection", "error", err)
+				refuseSocket(err)
 				return
 			}
 			// A new goroutine, because the handshake has grown this one's stack.
 			handlers.Go(func() { config.Handle(conn) })
 		})
 	}
+}
+
+// acceptor applies the limits of a [ServerConfig].
+type acceptor struct {
+	ServerConfig
+	connections *SourceLimiter
+	handshakes  *EvictingLimiter
+	// reserved is nil without Admission.
+	reserved *EvictingLimiter
+}
+
+func newAcceptor(config ServerConfig) *acceptor {
+	maxConnections := cmp.Or(config.MaxConnections, DefaultMaxConnections)
+	maxHandshakes := cmp.Or(config.MaxHandshakes, DefaultMaxHandshakes)
+	a := &acceptor{
+		ServerConfig: config,
+		connections:  NewSourceLimiter(maxConnections, cmp.Or(config.MaxConnectionsPerSource, maxConnections)),
+	}
+	minBlockedTime, maxHandshakesPerSource := handshakeTimeout, max(1, maxHandshakes/4)
+	if admission := config.Admission; admission != nil {
+		minBlockedTime, maxHandshakesPerSource = minUnauthenticatedTime, max(maxHandshakesPerSource, minSourceBurst)
+		a.reserved = NewEvictingLimiter(admission.ReservedCount, max(1, admission.ReservedCount/2), minBlockedTime)
+	}
+	a.handshakes = NewEvictingLimiter(maxHandshakes, maxHandshakesPerSource, minBlockedTime)
+	return a
+}
+
+// authenticateSocket releases handshakeSlot.
+func (a *acceptor) authenticateSocket(ctx context.Context, socket net.Conn, handshakeSlot *Slot) (*Conn, error) {
+	defer handshakeSlot.Release()
+	source := convertAddress(socket.RemoteAddr()).Addr()
+	switch {
+	case a.IsAllowed != nil && !a.IsAllowed(source):
+		return nil, fmt.Errorf("source %s: %w", source, ErrForbiddenAddress)
+	case a.Admission != nil:
+		return a.authenticateAfterAdmission(ctx, socket, source, handshakeSlot)
+	}
+	return a.connections.admitConnection(source, func() (*Conn, error) {
+		if a.acceptsHolePunch {
+			return a.Identity.authenticateAcceptedSocket(ctx, socket, a.Protocols...)
+		}
+		return a.Identity.Server(ctx, socket, a.Protocols...)
+	})
+}
+
+func (a *acceptor) authenticateAfterAdmission(
+	ctx context.Context, socket net.Conn, source netip.Addr, handshakeSlot *Slot,
+) (*Conn, error) {
+	var releaseConnection func()
+	var reservedSlot *Slot
+	admitHello := func(ctx context.Context, protocols []string) (_ func(), err error) {
+		releaseConnection, err = a.connections.AcquireSlot(source)
+		if err != nil && a.Admission.IsReserved(protocols) {
+			if reservedSlot, err = a.reserved.AcquireSlot(source, func() { socket.Close() }); err == nil {
+				releaseConnection = reservedSlot.Release
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		handshakeSlot.Release()
+		return a.Admission.AcquireSlot(ctx, protocols)
+	}
+	conn, err := a.Identity.serveAfterAdmission(ctx, socket, a.Protocols, admitHello)
+	if err != nil {
+		if releaseConnection != nil {
+			releaseConnection()
+		}
+		return nil, err
+	}
+	if reservedSlot != nil && a.Admission.IsTrusted(conn) {
+		reservedSlot.AddWork(1)
+	}
+	conn.closeHooks = append(conn.closeHooks, releaseConnection)
+	return conn, nil
 }

@@ -76,6 +76,12 @@ func (c *Conn) MeasureSilence() time.Duration {
 	return time.Duration(readTCPInfo(c.socket).Last_data_recv) * time.Millisecond
 }
 
+// IsSendStalled reports whether written data has missed its retransmission timeout, or cannot be sent.
+func (c *Conn) IsSendStalled() bool {
+	info := readTCPInfo(c.socket)
+	return info.Retransmits > 0 || info.Unacked == 0 && info.Notsent_bytes > 0
+}
+
 // CountTransferredBytes returns the sum of the bytes that the remote end has acknowledged and of those that have
 // arrived from it, or zero for a closed connection.
 func (c *Conn) CountTransferredBytes() int64 {

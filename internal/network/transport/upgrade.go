@@ -133,7 +133,8 @@ func UpgradeHandler(identity *Identity, onSession func(*Conn)) http.Handler {
 
 // ProtocolUpgradeHandler is [UpgradeHandler] for any protocol.
 func ProtocolUpgradeHandler(identity *Identity, protocol string, onConn func(*Conn)) http.Handler {
-	connections := NewSourceLimiter(maxUpgradedConnections, maxUpgradedConnectionsPerSource)
+	totalLimit := ComputeConnectionLimit(maxUpgradedConnections)
+	connections := NewSourceLimiter(totalLimit, min(maxUpgradedConnectionsPerSource, totalLimit/2))
 	handshakes := rate.NewLimiter(maxUpgradeRate, maxUpgradeRate)
 	var retries RetrySchedule
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -74,7 +74,7 @@ type Config struct {
 	OnState func(encodedState []byte)
 	// OnReply also receives the swarm's size, before OnState, and the time until the next dial in a large swarm.
 	OnReply func(discovery.Reply)
-	// OnConnect is called for every new connection, after OnState, and again when
+	// OnConnect is called for every new or resumed connection, after OnState, and again when
 	// the tracker has proved the peer reachable. The caller must repeat its requests.
 	OnConnect func(self discovery.Contact)
 	// OnDisconnect is called when no tracker answers. A successful failover does
@@ -120,7 +120,9 @@ type Client struct {
 	settings settings
 	// current is nil while no connection is established.
 	current *connection
-	status  Status
+	// silent is nil unless the last connection has timed out, and no other has been established.
+	silent *silentConnection
+	status Status
 	// lastDemandAt is like lastRequestAt, without background requests.
 	lastRequestAt, lastDemandAt time.Time
 	// isWaiting repeats the last wait report since a connection was established.
@@ -221,6 +223,8 @@ func (c *Client) Announce(announce discovery.Announce) {
 	}
 	if c.current != nil {
 		c.current.sendAnnounce(announce)
+	} else if c.silent != nil {
+		c.silent.sendChanges(announce)
 	}
 }
 

@@ -2,6 +2,7 @@ package trackerclient
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/trackerwire"
 	"pkgswarm/internal/format/wire/trackerpb"
+	"pkgswarm/internal/network/transport"
 )
 
 const (
@@ -28,6 +30,7 @@ type connection struct {
 	// Immutable once the connection is established.
 	tracker      index.Tracker
 	settings     settings
+	socket       *transport.Conn
 	stream       *trackerwire.Stream
 	report       *trackerpb.Report
 	firstMessage trackerpb.ServerMessage
@@ -38,12 +41,18 @@ type connection struct {
 	protocolVersion uint32
 
 	// Client.mutex guards the fields below.
+	// self is the last contact that the tracker has reported.
+	self discovery.Contact
+	// resumptionPingNumber is the first ping since the connection was last resumed, or zero.
+	resumptionPingNumber uint64
 	pingCount, pongCount uint64
 	// requestedPingNumber exceeds pingCount while a ping waits for the rate limit.
 	requestedPingNumber uint64
 	mayBeBehind         bool
 	// awaitedKeys holds the files whose replies a client waits for.
 	awaitedKeys map[index.BlobKey]struct{}
+	// downloadKeys holds the files that were requested, and neither completed nor removed.
+	downloadKeys map[index.BlobKey]struct{}
 	// backlog holds the sorted keys that remain to be announced.
 	backlog []index.BlobKey
 }
@@ -63,8 +72,21 @@ func (conn *connection) sendAnnounce(announce discovery.Announce) {
 			conn.awaitedKeys[request.Key] = struct{}{}
 		}
 	}
+	conn.recordDownloads(announce)
 	for _, message := range trackerwire.EncodeAnnounce(announce) {
 		conn.stream.Send(message, 0)
+	}
+}
+
+func (conn *connection) recordDownloads(announce discovery.Announce) {
+	for _, key := range slices.Concat(announce.Completed, announce.Removed) {
+		delete(conn.downloadKeys, key)
+	}
+	if len(conn.downloadKeys) == 0 {
+		conn.downloadKeys = make(map[index.BlobKey]struct{}, len(announce.Requests))
+	}
+	for _, request := range announce.Requests {
+		conn.downloadKeys[request.Key] = struct{}{}
 	}
 }
 
@@ -73,19 +95,24 @@ func containsKey(sortedKeys []index.BlobKey, key index.BlobKey) bool {
 	return found
 }
 
-// serveConnection makes conn the current connection until it fails or is
+// serveConnection makes conn the current connection until it fails, is silent or is
 // replaced. It returns the replacement, if any.
 func (c *Client) serveConnection(ctx context.Context, conn *connection, hasNewSelector bool) *connection {
 	c.mutex.Lock()
-	c.current, c.isDemanded, c.isWaiting, c.hasLostConnection = conn, false, false, false
+	silent, wasDisconnected := c.silent, c.isDisconnected
+	c.current, c.silent, c.isDemanded, c.isWaiting, c.hasLostConnection = conn, nil, false, false, false
 	c.mutex.Unlock()
 	if !proto.Equal(conn.report, c.buildReport()) {
 		c.NotifyStateChanged()
 	}
-	backlog := slices.Sorted(c.config.HeldKeys())
-	c.mutex.Lock()
-	conn.backlog = backlog
-	c.mutex.Unlock()
+	if silent != nil {
+		c.resumeConnection(silent, wasDisconnected)
+	} else {
+		backlog := slices.Sorted(c.config.HeldKeys())
+		c.mutex.Lock()
+		conn.backlog = backlog
+		c.mutex.Unlock()
+	}
 	c.sendBacklogChunk(conn)
 
 	connectionContext, cancel := context.WithCancel(ctx)
@@ -96,13 +123,23 @@ func (c *Client) serveConnection(ctx context.Context, conn *connection, hasNewSe
 		receiveResult <- err
 	}()
 	replacement := c.maintainConnection(connectionContext, conn, hasNewSelector)
-	conn.stream.Close()
-	if err := <-receiveResult; replacement == nil && ctx.Err() == nil {
+	mayResume := replacement == nil && connectionContext.Err() != nil && ctx.Err() == nil
+	if !mayResume {
+		conn.stream.Close()
+	}
+	err := <-receiveResult
+	if replacement == nil && ctx.Err() == nil {
 		c.config.Logger.Info("tracker connection ended", "tracker", conn.tracker.Address, "error", err)
+	}
+	var newSilent *silentConnection
+	if mayResume && errors.Is(err, trackerwire.ErrSilent) {
+		newSilent = c.watchSilentConnection(ctx, conn)
+	} else {
+		conn.stream.Close()
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.current = replacement
+	c.current, c.silent = replacement, newSilent
 	if replacement == nil {
 		c.status, c.hasLostConnection = Status{}, true
 		c.isDemanded = conn.settings != c.settings || len(conn.awaitedKeys) > 0 ||
@@ -140,7 +177,8 @@ func (c *Client) maintainConnection(
 		lanMigrationTimer = time.After(window + rand.N(1+window))
 	}
 	keepaliveTicks := time.Tick(trackerwire.KeepaliveInterval - rand.N(trackerwire.KeepaliveInterval/4))
-	migrationTicks := time.Tick(migrationInterval/2 + rand.N(migrationInterval))
+	migrationDelay := migrationInterval/2 + rand.N(migrationInterval)
+	migrationTimer := time.NewTimer(migrationDelay)
 	var backlogTimer <-chan time.Time
 	for !c.isObsolete(conn) {
 		select {
@@ -162,8 +200,11 @@ func (c *Client) maintainConnection(
 			c.sendBacklogChunk(conn)
 		case <-lanMigrationTimer:
 			startMigration()
-		case <-migrationTicks:
-			if !c.isActive() {
+		case <-migrationTimer.C:
+			if c.isActive() {
+				migrationTimer.Reset(activityTimeout)
+			} else {
+				migrationTimer.Reset(migrationDelay)
 				startMigration()
 			}
 		case result := <-migration:
@@ -207,6 +248,9 @@ func (c *Client) receiveMessages(conn *connection) error {
 			return err
 		}
 		message.Reset()
+		if err := conn.stream.WaitForInput(); err != nil {
+			return err
+		}
 		if err := conn.stream.Receive(message, trackerwire.MaxServerMessageSize); err != nil {
 			return err
 		}
@@ -231,12 +275,12 @@ func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessag
 			return err
 		}
 		c.mutex.Lock()
-		c.status, c.isDisconnected = Status{Connected: true, TrackerAddress: conn.tracker.Address, Self: self}, false
+		conn.self = self
+		isCurrent := conn.pongCount >= conn.resumptionPingNumber
 		c.mutex.Unlock()
-		c.config.Logger.Debug("connected to tracker", "tracker", conn.tracker.Address, "address", self.Address,
-			"reachable", self.Reachable)
-		c.config.OnConnect(self)
-		c.answers.NotifyAll()
+		if isCurrent {
+			c.reportConnect(conn, self)
+		}
 	}
 	if message.Files != nil || len(message.Contacts) > 0 || message.SpareGrant != nil ||
 		message.RetryAfterMilliseconds > 0 {
@@ -267,6 +311,16 @@ func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessag
 		c.handlePong(conn, message.MayBeBehind)
 	}
 	return nil
+}
+
+func (c *Client) reportConnect(conn *connection, self discovery.Contact) {
+	c.mutex.Lock()
+	c.status, c.isDisconnected = Status{Connected: true, TrackerAddress: conn.tracker.Address, Self: self}, false
+	c.mutex.Unlock()
+	c.config.Logger.Debug("connected to tracker", "tracker", conn.tracker.Address, "address", self.Address,
+		"reachable", self.Reachable)
+	c.config.OnConnect(self)
+	c.answers.NotifyAll()
 }
 
 func (c *Client) recordAnswers(conn *connection, files []discovery.FileReply) {

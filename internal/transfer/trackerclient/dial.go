@@ -51,6 +51,9 @@ func (c *Client) sendDialResult(ctx context.Context, tracker index.Tracker, resu
 
 // openConnection dials tracker, sends the profile and waits for the first message.
 func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*connection, error) {
+	if err := c.waitForSilentConnection(ctx, tracker); err != nil {
+		return nil, err
+	}
 	socket, err := c.dialTracker(ctx, tracker)
 	if err != nil {
 		return nil, err
@@ -61,7 +64,7 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 	c.mutex.Lock()
 	conn := &connection{
 		tracker: tracker, settings: c.settings, selector: uint64(c.config.Identity.ID()),
-		stream: stream, pongs: make(chan struct{}, 1),
+		socket: socket, stream: stream, pongs: make(chan struct{}, 1),
 	}
 	isReconnection := c.hasLostConnection
 	c.mutex.Unlock()
@@ -146,7 +149,11 @@ func (c *Client) authenticateTracker(
 ) (*transport.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := c.config.Identity.Client(ctx, socket, trackerwire.ClientProtocol)
+	var hints []string
+	if !c.isAwaited() {
+		hints = []string{transport.HintBackground}
+	}
+	conn, err := c.config.Identity.Client(ctx, socket, trackerwire.ClientProtocol, hints...)
 	if err != nil {
 		return nil, err
 	}

@@ -43,12 +43,15 @@ func (c *Client) Run(ctx context.Context) error {
 	failureCount := 0
 	for ctx.Err() == nil {
 		trackers := c.rankTrackers(selector)
-		if failedIndex := slices.Index(trackers, failedTracker); failedIndex >= 0 {
+		// A tracker that has closed a stable connection may have restarted by now. Returning to it saves a migration.
+		mayReturn := failureCount == 0 && c.getSilentConnection() == nil && !c.isAwaited()
+		if failedIndex := slices.Index(trackers, failedTracker); failedIndex >= 0 && !mayReturn {
 			trackers = append(slices.Delete(trackers, failedIndex, failedIndex+1), failedTracker)
 		}
-		conn, err := c.connectToFirst(ctx, trackers)
-		if conn == nil {
-			c.reportDisconnect(ctx, err)
+		failoverContext := c.getFailoverContext(ctx)
+		conn, err := c.connectToFirst(failoverContext, trackers)
+		if conn = c.selectConnection(ctx, conn); conn == nil {
+			c.reportDisconnect(failoverContext, err)
 		}
 		connectedAt := time.Now()
 		for conn != nil {
@@ -58,12 +61,13 @@ func (c *Client) Run(ctx context.Context) error {
 		}
 		if time.Since(connectedAt) >= stableDuration {
 			failureCount = 0
-			c.waitForFailover(ctx)
+			c.waitForFailover(c.getFailoverContext(ctx))
 			continue
 		}
 		failureCount++
-		c.waitForNextRound(ctx, retryPolicy.ComputeDelay(failureCount))
+		c.waitForNextRound(c.getFailoverContext(ctx), retryPolicy.ComputeDelay(failureCount))
 	}
+	c.selectConnection(ctx, nil)
 	return nil
 }
 
@@ -96,14 +100,18 @@ func (c *Client) selectFailoverWindow() time.Duration {
 
 // waitForNextRound pauses for delay. In a large swarm, a peer for which no client waits pauses longer.
 func (c *Client) waitForNextRound(ctx context.Context, delay time.Duration) {
-	c.mutex.Lock()
-	isAwaited := c.isWaiting || time.Since(c.lastDemandAt) < activityTimeout
-	c.mutex.Unlock()
-	if !isAwaited {
+	if !c.isAwaited() {
 		delay = max(delay, backoff.AddJitter(c.computeReconnectWindow()))
 	}
 	c.reportRetryTime(delay)
 	waitForSignal(ctx, c.changed, delay)
+}
+
+// isAwaited reports whether a client waits for the next connection, or has just needed the tracker.
+func (c *Client) isAwaited() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isWaiting || time.Since(c.lastDemandAt) < activityTimeout
 }
 
 func (c *Client) computeReconnectWindow() time.Duration {
@@ -155,6 +163,9 @@ func (c *Client) rankTrackers(selector uint64) []index.Tracker {
 
 // connectToFirst dials trackers in order, with overlap, and returns the first connection that is established.
 func (c *Client) connectToFirst(ctx context.Context, trackers []index.Tracker) (*connection, error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
 	dialContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan dialResult)

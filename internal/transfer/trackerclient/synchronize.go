@@ -97,7 +97,13 @@ func (conn *connection) sendPing(message *trackerpb.ClientMessage) {
 }
 
 func (c *Client) handlePong(conn *connection, mayBeBehind bool) {
-	if c.config.OnPong != nil {
+	c.mutex.Lock()
+	pongNumber, resumptionPingNumber, self := conn.pongCount+1, conn.resumptionPingNumber, conn.self
+	c.mutex.Unlock()
+	if pongNumber == resumptionPingNumber {
+		c.reportConnect(conn, self)
+	}
+	if c.config.OnPong != nil && pongNumber >= resumptionPingNumber {
 		c.config.OnPong(!mayBeBehind)
 	}
 	c.mutex.Lock()
