@@ -54,6 +54,8 @@ func (s *scenarioCommand) addFlags(flags *pflag.FlagSet) {
 		"system to measure")
 	flags.StringVar(&s.outputDirectory, "output-directory", "",
 		"`DIR` that receives each run's JSON, tables and SVG plot")
+	flags.IntVar(&options.ReplicaCount, "replicas", options.ReplicaCount,
+		"`COUNT` of replicas, each with an uplink like the origin's")
 	flags.BoolVar(&s.isBrief, "brief", false, "print one line per run")
 	flags.StringVar(&options.Directory, "directory", options.Directory, "`DIR` for temporary data")
 	flags.StringVar(&options.LogDirectory, "log-directory", "", "`DIR` in which to keep the daemons' logs")

@@ -154,7 +154,9 @@ func (c client) verifyFiles(ctx context.Context, blobs []index.Blob) error {
 }
 
 // sendFiles returns nil once the replica durably has each of blobs that source has.
-func (c client) sendFiles(ctx context.Context, source *store.Store, reads *sharedReads, blobs []index.Blob) error {
+func (c client) sendFiles(
+	ctx context.Context, source *store.Store, reads *sharedReads, running *upload, blobs []index.Blob,
+) error {
 	var files []*store.File
 	var size int64
 	blobs = slices.DeleteFunc(slices.Clone(blobs), func(blob index.Blob) bool {
@@ -170,7 +172,7 @@ func (c client) sendFiles(ctx context.Context, source *store.Store, reads *share
 		defer close(finished)
 		writer.CloseWithError(writeFiles(writer, reads, blobs, files))
 	}()
-	_, err := c.sendRequest(ctx, filesPath, nil, sizedBody{reader, size})
+	_, err := c.sendRequest(ctx, filesPath, nil, sizedBody{running.limitBody(ctx, reader), size})
 	reader.Close()
 	<-finished
 	for _, file := range files {

@@ -265,7 +265,7 @@ func TestReplicaAcceptsOnlyTheCertifiedKeyAndVerifiedContent(t *testing.T) {
 	stranger, err := transport.NewIdentity()
 	testcheck.RequireNoError(t, err)
 	strangerClient := newClient(stranger, replica.Replica)
-	testcheck.RequireError(t, strangerClient.sendFiles(t.Context(), revoked.store, &sharedReads{}, blobs),
+	testcheck.RequireError(t, strangerClient.sendFiles(t.Context(), revoked.store, &sharedReads{}, &upload{}, blobs),
 		errForbidden)
 	body := append(appendBlob(nil, blobs[0]), make([]byte, blobs[0].Size)...)
 	certified := newClient(current.identity, replica.Replica)

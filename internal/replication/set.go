@@ -79,6 +79,7 @@ type Set struct {
 	// membershipRequests wakes Run.
 	membershipRequests chan struct{}
 	reads              sharedReads
+	priorities         uploadPriorities
 
 	// mutex guards the fields below, and the shared fields of every member.
 	mutex   sync.Mutex
@@ -116,6 +117,7 @@ func NewSet(config Config) (*Set, error) {
 func (s *Set) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	workers.Go(func() { s.priorities.run(ctx, s.countRequiredReplicas) })
 	for {
 		_, stateChanged := s.config.States.Watch()
 		s.mutex.Lock()
@@ -144,6 +146,13 @@ func (s *Set) Run(ctx context.Context) {
 		case <-s.membershipRequests:
 		}
 	}
+}
+
+// countRequiredReplicas returns the number of members that are a majority together with the origin.
+func (s *Set) countRequiredReplicas() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return computeMajority(len(s.members)) - 1
 }
 
 // listMembers returns the member of each of replicas, and creates the missing ones. The caller holds mutex.

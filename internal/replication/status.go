@@ -115,9 +115,12 @@ func (s *Set) countCopies(isConfirmed func(*member) bool) Status {
 	return status
 }
 
+// computeMajority returns the majority of the origin and replicaCount replicas.
+func computeMajority(replicaCount int) int { return (replicaCount+1)/2 + 1 }
+
 // buildStatus counts the origin and the members that satisfy isComplete. The caller holds mutex.
 func buildStatus(members []*member, isComplete func(*member) bool) Status {
-	status := Status{CopyCount: 1, RequiredCopyCount: (len(members)+1)/2 + 1}
+	status := Status{CopyCount: 1, RequiredCopyCount: computeMajority(len(members))}
 	for _, member := range members {
 		replica := ReplicaStatus{
 			Address: member.address, IsComplete: isComplete(member), RemainingBytes: member.remainingBytes.Load(),

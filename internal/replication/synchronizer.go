@@ -269,9 +269,7 @@ func (s *synchronizer) uploadMissing(ctx context.Context) error {
 			return cmp.Or(cmp.Compare(right.Key, left.Key), cmp.Compare(right.Size, left.Size),
 				bytes.Compare(left.SHA256[:], right.SHA256[:]))
 		})
-		endUpload := s.member.set.reads.beginUpload()
-		err := parallel.ForEachLimited(ctx, uploadConcurrency, splitIntoBatches(blobs), s.uploadBatch)
-		endUpload()
+		err := s.uploadBlobs(ctx, blobs)
 		if err == nil {
 			err = s.pinBlobs(ctx, pinPath, 0, nil)
 		}
@@ -281,7 +279,17 @@ func (s *synchronizer) uploadMissing(ctx context.Context) error {
 	}
 }
 
-func (s *synchronizer) uploadBatch(ctx context.Context, _ int, batch []index.Blob) error {
+func (s *synchronizer) uploadBlobs(ctx context.Context, blobs []index.Blob) error {
+	set, running := s.member.set, &upload{member: s.member}
+	s.member.updateState(func() { running.hasFailed = s.member.passErr != nil })
+	defer set.reads.beginUpload()()
+	set.priorities.beginUpload(running)
+	defer set.priorities.endUpload(running)
+	return parallel.ForEachLimited(ctx, uploadConcurrency, splitIntoBatches(blobs),
+		func(ctx context.Context, _ int, batch []index.Blob) error { return s.uploadBatch(ctx, running, batch) })
+}
+
+func (s *synchronizer) uploadBatch(ctx context.Context, running *upload, batch []index.Blob) error {
 	missing, err := s.client.sendList(ctx, filterPath, nil, batch)
 	if err != nil {
 		return err
@@ -291,7 +299,7 @@ func (s *synchronizer) uploadBatch(ctx context.Context, _ int, batch []index.Blo
 		return !slices.Contains(missing.Hashes, blob.SHA256)
 	})
 	if len(batch) > 0 {
-		if err := s.sendIntactFiles(ctx, batch); err != nil {
+		if err := s.sendIntactFiles(ctx, running, batch); err != nil {
 			return err
 		}
 		s.member.updateState(func() { s.member.failureCount, s.member.passErr = 0, nil })
@@ -302,8 +310,8 @@ func (s *synchronizer) uploadBatch(ctx context.Context, _ int, batch []index.Blo
 
 // sendIntactFiles omits the files that are damaged at the origin, which are no failure of the replica.
 // The first of them ends the request, so the others are found before it is repeated.
-func (s *synchronizer) sendIntactFiles(ctx context.Context, batch []index.Blob) error {
-	err := s.client.sendFiles(ctx, s.Store, &s.member.set.reads, batch)
+func (s *synchronizer) sendIntactFiles(ctx context.Context, running *upload, batch []index.Blob) error {
+	err := s.client.sendFiles(ctx, s.Store, &s.member.set.reads, running, batch)
 	if !errors.Is(err, store.ErrCorrupt) && !errors.Is(err, store.ErrMissing) {
 		return err
 	}
@@ -312,7 +320,7 @@ func (s *synchronizer) sendIntactFiles(ctx context.Context, batch []index.Blob) 
 			return err
 		}
 	}
-	return s.client.sendFiles(ctx, s.Store, &s.member.set.reads, batch)
+	return s.client.sendFiles(ctx, s.Store, &s.member.set.reads, running, batch)
 }
 
 // splitIntoBatches gives a blob above maxBatchSize a batch of its own.

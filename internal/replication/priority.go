@@ -1,0 +1,176 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pkgswarm/internal/concurrency/notify"
+)
+
+// A majority needs only half of the replicas. While the uploads compete for the origin's link, those that will end
+// first get all of it, and the others yield. They yield only while that makes the first ones faster, so a majority is
+// never later than with concurrent uploads.
+
+const (
+	// rateInterval is the length of one sample of the uploads' rates.
+	rateInterval = 300 * time.Millisecond
+	// maxSteadyGrowth is the factor between two samples below which an upload has left TCP's slow start.
+	maxSteadyGrowth = 1.4
+	// minYieldGain is the factor by which the leading uploads must be faster than they were beside the others.
+	minYieldGain = 1.2
+	// maxConcurrentSampleCount limits the samples between two attempts to yield.
+	maxConcurrentSampleCount = 32
+	// A yielding request sends yieldSize bytes in each yieldInterval, so that neither end times out.
+	yieldSize     = 1 << 10
+	yieldInterval = time.Second
+)
+
+// upload is one round of copies to one replica.
+type upload struct {
+	member     *member
+	priorities *uploadPriorities
+	// hasFailed is set if the replica's last pass has failed.
+	hasFailed  bool
+	isYielding atomic.Bool
+
+	// Guarded by priorities.mutex. The rates are in bytes for each sample.
+	lastCount, rate, previousRate int64
+}
+
+// uploadPriorities decides which uploads yield. The zero value is ready for use.
+type uploadPriorities struct {
+	// changes is notified when an upload begins, ends or stops yielding.
+	changes notify.Broadcast
+
+	mutex   sync.Mutex
+	uploads []*upload
+	// concurrentRate is the leading uploads' rate before the others began to yield, or zero while none does.
+	concurrentRate int64
+	// sampleCount is the number of samples since the uploads last began or ceased to yield.
+	sampleCount int
+	// minConcurrentSampleCount grows with each attempt that gained nothing.
+	minConcurrentSampleCount int
+}
+
+// beginUpload adds started, whose caller must call endUpload.
+func (p *uploadPriorities) beginUpload(started *upload) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	started.priorities, started.lastCount = p, started.member.passMeter.Count()
+	p.uploads = append(p.uploads, started)
+	p.resumeUploads(0)
+}
+
+func (p *uploadPriorities) endUpload(ended *upload) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.uploads = slices.DeleteFunc(p.uploads, func(other *upload) bool { return other == ended })
+	p.resumeUploads(0)
+}
+
+// resumeUploads ends all yielding for at least minSampleCount samples. The caller holds mutex.
+func (p *uploadPriorities) resumeUploads(minSampleCount int) {
+	for _, resumed := range p.uploads {
+		resumed.isYielding.Store(false)
+	}
+	p.concurrentRate, p.sampleCount, p.minConcurrentSampleCount = 0, 0, minSampleCount
+	p.changes.NotifyAll()
+}
+
+// run samples the rates while there are several uploads, until ctx is canceled.
+func (p *uploadPriorities) run(ctx context.Context, countRequiredReplicas func() int) {
+	hasSeveralUploads := func() bool {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return len(p.uploads) > 1
+	}
+	for p.changes.WaitUntil(ctx, hasSeveralUploads) == nil && notify.WaitForDelay(ctx, rateInterval) {
+		p.recordSample(countRequiredReplicas())
+	}
+}
+
+// recordSample measures each upload's rate, and lets all but leaderCount of them yield if that helps those.
+func (p *uploadPriorities) recordSample(leaderCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isSteady := true
+	for _, sampled := range p.uploads {
+		count := sampled.member.passMeter.Count()
+		sampled.previousRate, sampled.rate, sampled.lastCount = sampled.rate, count-sampled.lastCount, count
+		isSteady = isSteady && float64(sampled.rate) <= maxSteadyGrowth*float64(sampled.previousRate)
+	}
+	p.sampleCount++
+	switch {
+	case len(p.uploads) <= leaderCount:
+	case p.concurrentRate > 0:
+		// The sum includes the yielding uploads, whose socket buffers drain first.
+		if p.sampleCount > 1 && float64(sumRates(p.uploads)) < minYieldGain*float64(p.concurrentRate) {
+			p.resumeUploads(p.computeRetrySampleCount())
+		}
+	case isSteady && p.sampleCount >= p.minConcurrentSampleCount:
+		p.selectLeaders(leaderCount)
+	}
+}
+
+// computeRetrySampleCount doubles the pause after each attempt that has failed at once.
+func (p *uploadPriorities) computeRetrySampleCount() int {
+	const minUsefulSampleCount = 4
+	if p.sampleCount >= minUsefulSampleCount {
+		return 0
+	}
+	return min(max(2*p.minConcurrentSampleCount, 2), maxConcurrentSampleCount)
+}
+
+// selectLeaders lets all uploads yield but the leaderCount that will end first. The caller holds mutex.
+func (p *uploadPriorities) selectLeaders(leaderCount int) {
+	estimateEnd := func(candidate *upload) float64 {
+		if candidate.hasFailed {
+			return float64(1 << 62)
+		}
+		return float64(candidate.member.remainingBytes.Load()) / float64(candidate.rate+candidate.previousRate+1)
+	}
+	slices.SortStableFunc(p.uploads, func(left, right *upload) int {
+		return cmp.Compare(estimateEnd(left), estimateEnd(right))
+	})
+	if p.concurrentRate = sumRates(p.uploads[:leaderCount]); p.concurrentRate == 0 {
+		return
+	}
+	for _, follower := range p.uploads[leaderCount:] {
+		follower.isYielding.Store(true)
+	}
+	p.sampleCount = 0
+	p.changes.NotifyAll()
+}
+
+// sumRates returns the mean of the last two samples, because acknowledgements arrive in bursts.
+func sumRates(uploads []*upload) (rate int64) {
+	for _, summed := range uploads {
+		rate += (summed.rate + summed.previousRate) / 2
+	}
+	return rate
+}
+
+// waitWhileYielding reports whether the upload still yields after timeout.
+func (u *upload) waitWhileYielding(ctx context.Context, timeout time.Duration) bool {
+	return u.isYielding.Load() &&
+		!u.priorities.changes.WaitWithTimeout(ctx, timeout, func() bool { return !u.isYielding.Load() })
+}
+
+// limitBody returns a reader of body that is slow while the upload yields.
+func (u *upload) limitBody(ctx context.Context, body io.Reader) io.Reader {
+	return readerFunc(func(buffer []byte) (int, error) {
+		if u.waitWhileYielding(ctx, yieldInterval) {
+			buffer = buffer[:min(len(buffer), yieldSize)]
+		}
+		return body.Read(buffer)
+	})
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }
