@@ -304,7 +304,8 @@ func (s *Set) VerifyReplicas(
 	}
 	var progressMutex sync.Mutex
 	var completedBytes int64
-	batches, totalBytes := splitIntoBatches(manifest.Blobs), sumSizes(manifest.Blobs)*int64(len(replicas))
+	batches := splitIntoBatches(manifest.Blobs, maxBatchSize)
+	totalBytes := sumSizes(manifest.Blobs) * int64(len(replicas))
 	return s.visitReplicas(ctx, replicas, func(ctx context.Context, verified *member) error {
 		return parallel.ForEachLimited(ctx, verificationConcurrency, batches,
 			func(ctx context.Context, _ int, batch []index.Blob) error {

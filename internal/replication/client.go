@@ -78,8 +78,21 @@ type sizedBody struct {
 	size int64
 }
 
-// sendRequest returns the body of a successful response. Its bytes count in the [progress.Meter] of ctx.
-func (c client) sendRequest(ctx context.Context, path string, query url.Values, body io.Reader) ([]byte, error) {
+// sendRequest returns the body of a successful response.
+func (c client) sendRequest(
+	ctx context.Context, path string, query url.Values, body io.Reader,
+) (content []byte, _ error) {
+	err := c.streamRequest(ctx, path, query, body, func(response io.Reader) (err error) {
+		content, err = io.ReadAll(io.LimitReader(response, maxListSize))
+		return err
+	})
+	return content, err
+}
+
+// streamRequest passes the body of a successful response to read. Its bytes count in the [progress.Meter] of ctx.
+func (c client) streamRequest(
+	ctx context.Context, path string, query url.Values, body io.Reader, read func(io.Reader) error,
+) error {
 	parameters := url.Values{}
 	maps.Copy(parameters, query)
 	if c.instance != "" {
@@ -97,7 +110,7 @@ func (c client) sendRequest(ctx context.Context, path string, query url.Values, 
 	}}
 	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), http.MethodPost, requestURL, body)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if sized, isSized := body.(sizedBody); isSized {
 		request.ContentLength = sized.size
@@ -106,22 +119,22 @@ func (c client) sendRequest(ctx context.Context, path string, query url.Values, 
 	request.Header["Idempotency-Key"] = nil
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
-		return io.ReadAll(io.LimitReader(response.Body, maxListSize))
+		return read(response.Body)
 	}
 	// The body of this status is the connection, whose reads ctx does not end.
 	if response.StatusCode == http.StatusSwitchingProtocols {
-		return nil, fmt.Errorf("unexpected status %d", response.StatusCode)
+		return fmt.Errorf("unexpected status %d", response.StatusCode)
 	}
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
 	err = errors.New(strings.Join(strings.Fields(string(message)), " "))
 	if response.StatusCode == http.StatusForbidden {
 		err = fmt.Errorf("%w: %w", errForbidden, err)
 	}
-	return nil, err
+	return err
 }
 
 func (c client) fetchStatus(ctx context.Context) (status receiverStatus, _ error) {

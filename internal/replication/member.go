@@ -36,6 +36,7 @@ type member struct {
 	// Immutable.
 	set                             *Set
 	address                         string
+	publicKey                       index.PublicKey
 	client                          client
 	heartbeatRequests, passRequests chan struct{}
 
@@ -78,7 +79,8 @@ type verifiedState struct {
 
 func newMember(set *Set, replica index.Replica) *member {
 	return &member{
-		set: set, address: replica.Address, client: newClient(set.identity, replica), heartbeatErr: errNotContacted,
+		set: set, address: replica.Address, publicKey: replica.PublicKey,
+		client: newClient(set.identity, replica), heartbeatErr: errNotContacted,
 		heartbeatRequests: make(chan struct{}, 1), passRequests: make(chan struct{}, 1),
 		earlyBlobs: map[index.Hash]bool{}, releases: map[index.Hash]uint64{},
 	}

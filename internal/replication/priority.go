@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/index"
 )
 
 // A majority needs only half of the replicas. While the uploads compete for the origin's link, those that will end
@@ -37,14 +38,21 @@ type upload struct {
 	// hasFailed is set if the replica's last pass has failed.
 	hasFailed  bool
 	isYielding atomic.Bool
+	// fetchContext ends when the replica's fetches are found to cost more than they gain.
+	fetchContext  context.Context
+	cancelFetches context.CancelFunc
+	// hasStartedFetch and hasCompletedFetch are set by the first such fetch.
+	hasStartedFetch, hasCompletedFetch atomic.Bool
 
 	// Guarded by priorities.mutex. The rates are in bytes for each sample.
 	lastCount, rate, previousRate int64
+	// pendingHashes holds the contents that the replica still lacks.
+	pendingHashes map[index.Hash]bool
 }
 
 // uploadPriorities decides which uploads yield. The zero value is ready for use.
 type uploadPriorities struct {
-	// changes is notified when an upload begins, ends or stops yielding.
+	// changes is notified when an upload begins, ends, completes a batch, or begins or ceases to yield.
 	changes notify.Broadcast
 
 	mutex   sync.Mutex
@@ -110,10 +118,21 @@ func (p *uploadPriorities) recordSample(leaderCount int) {
 	case p.concurrentRate > 0:
 		// The sum includes the yielding uploads, whose socket buffers drain first.
 		if p.sampleCount > 1 && float64(sumRates(p.uploads)) < minYieldGain*float64(p.concurrentRate) {
+			p.cancelSlowFetches()
 			p.resumeUploads(p.computeRetrySampleCount())
 		}
 	case isSteady && p.sampleCount >= p.minConcurrentSampleCount:
 		p.selectLeaders(leaderCount)
+	}
+}
+
+// cancelSlowFetches follows a loss of the leaders' rate. Fetches that fill a leader's slow uplink cause one, because
+// they delay its acknowledgements. The caller holds mutex.
+func (p *uploadPriorities) cancelSlowFetches() {
+	for _, follower := range p.uploads {
+		if follower.hasStartedFetch.Load() && !follower.hasCompletedFetch.Load() {
+			follower.cancelFetches()
+		}
 	}
 }
 
@@ -159,6 +178,32 @@ func sumRates(uploads []*upload) (rate int64) {
 func (u *upload) waitWhileYielding(ctx context.Context, timeout time.Duration) bool {
 	return u.isYielding.Load() &&
 		!u.priorities.changes.WaitWithTimeout(ctx, timeout, func() bool { return !u.isYielding.Load() })
+}
+
+// recordBatch follows the copy of batch.
+func (u *upload) recordBatch(batch []index.Blob) {
+	u.priorities.mutex.Lock()
+	defer u.priorities.mutex.Unlock()
+	for _, blob := range batch {
+		delete(u.pendingHashes, blob.SHA256)
+	}
+	u.priorities.changes.NotifyAll()
+}
+
+// waitForSource returns a leading replica that has batch, once this upload yields to one. It returns nil if ctx ends.
+func (u *upload) waitForSource(ctx context.Context, batch []index.Blob) (source *member) {
+	_ = u.priorities.changes.WaitUntil(ctx, func() bool { // An error leaves source nil.
+		u.priorities.mutex.Lock()
+		defer u.priorities.mutex.Unlock()
+		for _, leader := range u.priorities.uploads {
+			isPending := func(blob index.Blob) bool { return leader.pendingHashes[blob.SHA256] }
+			if u.isYielding.Load() && !leader.isYielding.Load() && !slices.ContainsFunc(batch, isPending) {
+				source = leader.member
+			}
+		}
+		return source != nil
+	})
+	return source
 }
 
 // limitBody returns a reader of body that is slow while the upload yields.

@@ -25,6 +25,8 @@ const (
 	unpinPath       = "/unpin"
 	filterPath      = "/filter"
 	filesPath       = "/files"
+	fetchPath       = "/fetch"
+	contentsPath    = "/contents"
 	verifyPath      = "/verify"
 	readRecordPath  = "/read-record"
 	writeRecordPath = "/write-record"
@@ -37,6 +39,8 @@ const (
 	generationParameter = "generation"
 	retentionParameter  = "retained-generations"
 	nameParameter       = "name"
+	// sourceParameter is the public key of the replica from which a request for fetchPath takes the contents.
+	sourceParameter = "source"
 	// sweepParameter, if present, makes a request for pinPath check the file of every pin.
 	sweepParameter = "sweep"
 	// serialParameter is the last [missingList.Serial] that the origin has received.
@@ -46,9 +50,10 @@ const (
 // Size limits of messages.
 const (
 	// maxListSize holds 13 million blobs.
-	maxListSize   = 1 << 30
-	maxRecordSize = 1 << 30
-	maxErrorSize  = 1 << 10
+	maxListSize      = 1 << 30
+	maxRecordSize    = 1 << 30
+	maxBatchListSize = int64(maxBatchFileCount * encodedBlobSize)
+	maxErrorSize     = 1 << 10
 )
 
 // RecordName names a file of the origin that is not content, and of which each replica has a copy.

@@ -59,6 +59,7 @@ type Receiver struct {
 	pinSerial atomic.Uint64
 	inventory *inventory
 	listener  *upgradeListener
+	sources   sourceClients
 
 	initialSync *durable.InitialSync
 
@@ -69,7 +70,7 @@ type Receiver struct {
 // NewReceiver returns a receiver, which answers no request until it runs.
 func NewReceiver(config ReceiverConfig) *Receiver {
 	r := &Receiver{
-		config: config, listener: newUpgradeListener(),
+		config: config, listener: newUpgradeListener(), sources: sourceClients{clients: map[memberKey]client{}},
 		inventory:   newInventory(config.Pins, config.Store),
 		initialSync: durable.NewInitialSync(config.RecordDirectory, config.DataDirectories...),
 	}
@@ -96,7 +97,7 @@ func (r *Receiver) ReportMissing(contentHash index.Hash) bool {
 	return r.inventory.isCopyExpected(contentHash)
 }
 
-// ReceivedBytes returns the size of the requests since the start.
+// ReceivedBytes returns the size of the requests and of the fetched contents since the start.
 func (r *Receiver) ReceivedBytes() int64 { return r.receivedBytes.Load() }
 
 type remoteKeyContextKey struct{}
@@ -107,10 +108,12 @@ func (r *Receiver) Run(ctx context.Context) error {
 	for path, handle := range map[string]requestHandler{
 		statePath: r.exchangeState, statusPath: r.reportStatus, pinPath: r.pinBlobs, replacePinsPath: r.replacePins,
 		unpinPath: r.unpinBlobs, filterPath: r.filterBlobs, filesPath: r.storeFiles, verifyPath: r.verifyFiles,
-		readRecordPath: r.readRecord, writeRecordPath: r.writeRecord,
+		readRecordPath: r.readRecord, writeRecordPath: r.writeRecord, fetchPath: r.fetchFiles,
 	} {
 		routes.Handle(http.MethodPost+" "+path, r.wrapHandler(handle))
 	}
+	routes.HandleFunc(http.MethodPost+" "+contentsPath, r.sendContents)
+	defer r.sources.closeConnections()
 	server := &http.Server{Handler: routes, ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 		return context.WithValue(ctx, remoteKeyContextKey{}, index.PublicKey(conn.(*transport.Conn).RemoteKey()))
 	}}

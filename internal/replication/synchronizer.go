@@ -23,6 +23,9 @@ const (
 	uploadConcurrency = 8
 	maxBatchFileCount = 128
 	maxBatchSize      = 16 << 20
+	// A small upload has smaller batches, so that another replica can fetch most of them before it ends.
+	minBatchCount = 32
+	minBatchSize  = 256 << 10
 	// manifestInterval limits the life of the pins whose release was lost, as in a crash of the origin.
 	manifestInterval = 6 * time.Hour
 )
@@ -280,12 +283,15 @@ func (s *synchronizer) uploadMissing(ctx context.Context) error {
 }
 
 func (s *synchronizer) uploadBlobs(ctx context.Context, blobs []index.Blob) error {
-	set, running := s.member.set, &upload{member: s.member}
+	set, running := s.member.set, &upload{member: s.member, pendingHashes: collectHashes(listHashes(blobs))}
 	s.member.updateState(func() { running.hasFailed = s.member.passErr != nil })
+	running.fetchContext, running.cancelFetches = context.WithCancel(ctx)
+	defer running.cancelFetches()
 	defer set.reads.beginUpload()()
 	set.priorities.beginUpload(running)
 	defer set.priorities.endUpload(running)
-	return parallel.ForEachLimited(ctx, uploadConcurrency, splitIntoBatches(blobs),
+	batchSize := min(max(sumSizes(blobs)/minBatchCount, minBatchSize), maxBatchSize)
+	return parallel.ForEachLimited(ctx, uploadConcurrency, splitIntoBatches(blobs, batchSize),
 		func(ctx context.Context, _ int, batch []index.Blob) error { return s.uploadBatch(ctx, running, batch) })
 }
 
@@ -294,17 +300,17 @@ func (s *synchronizer) uploadBatch(ctx context.Context, running *upload, batch [
 	if err != nil {
 		return err
 	}
-	size := sumSizes(batch)
-	batch = slices.DeleteFunc(batch, func(blob index.Blob) bool {
+	lacking := slices.DeleteFunc(slices.Clone(batch), func(blob index.Blob) bool {
 		return !slices.Contains(missing.Hashes, blob.SHA256)
 	})
-	if len(batch) > 0 {
-		if err := s.sendIntactFiles(ctx, running, batch); err != nil {
+	if len(lacking) > 0 {
+		if err := s.copyBatch(ctx, running, lacking); err != nil {
 			return err
 		}
 		s.member.updateState(func() { s.member.failureCount, s.member.passErr = 0, nil })
 	}
-	s.member.remainingBytes.Add(-size)
+	running.recordBatch(batch)
+	s.member.remainingBytes.Add(-sumSizes(batch))
 	return nil
 }
 
@@ -323,11 +329,11 @@ func (s *synchronizer) sendIntactFiles(ctx context.Context, running *upload, bat
 	return s.client.sendFiles(ctx, s.Store, &s.member.set.reads, running, batch)
 }
 
-// splitIntoBatches gives a blob above maxBatchSize a batch of its own.
-func splitIntoBatches(blobs []index.Blob) (batches [][]index.Blob) {
+// splitIntoBatches gives a blob above batchSize a batch of its own.
+func splitIntoBatches(blobs []index.Blob, batchSize int64) (batches [][]index.Blob) {
 	for len(blobs) > 0 {
 		count, size := 1, blobs[0].Size
-		for ; count < min(len(blobs), maxBatchFileCount) && size+blobs[count].Size <= maxBatchSize; count++ {
+		for ; count < min(len(blobs), maxBatchFileCount) && size+blobs[count].Size <= batchSize; count++ {
 			size += blobs[count].Size
 		}
 		batches, blobs = append(batches, blobs[:count:count]), blobs[count:]

@@ -1,0 +1,41 @@
+# A publish waits for one copy, not for two
+
+**Problem.** The origin sent both replicas their copy at once, although a majority needs one. That was 7 of the 12 s between the
+[storm of 1,000 peers](where-the-time-goes.md) and its limit.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A fixed first replica | Not built. It loses whenever that replica's link is the slower one. |
+| Eight connections for the leader, one for the others | Not built. TCP would divide the link by itself, but one large file has one connection, and the security fix is such a file. |
+| Each replica gets half, and they exchange it | Not built. The acknowledgement then depends on the replicas' uplinks, and one file would have to be split. |
+| The leader forwards bytes as they arrive | Not built. They would be unverified, against P1. |
+| A. The others yield while that measurably helps the leader | Built: "Let the uploads that a majority does not need yield the origin's link". It changes no protocol. |
+| **B. A, and the others fetch each stored batch from the leader** | Built and kept |
+
+## Measurements
+
+`e2e/scenarios/replica/publish-waits-for-one-copy.py`: 24 MB over 16 Mbit/s on loopback, so one copy with headers takes 12.6 s. The host's load
+was 130 to 260. Each cell has the seconds until the acknowledgement; until both replicas are complete; and the copies that the origin had sent by then.
+
+| Case | 0.3.0 | A | B, first version | B |
+|---|---|---|---|---|
+| 60 files | 26.0; 26.2; 2.11 | 15.2; 29.8; 2.44 | 15.9; 16.1; 1.25 | 15.4 to 15.7; 15.5 to 15.8; 1.26 |
+| One file | 25.4; 25.6; 2.10 | 14.5; 31.7; 2.58 | 15.0; 31.6; 2.60 | 14.4 to 14.7; 31.3; 2.59 |
+| The replicas upload 400 kbit/s | 25.9; 26.2; 2.10 | 15.3; 34.6; 2.72 | **27.6**; 29.5; 2.17 | 16.6 to 18.3; 29.7; 2.40 |
+| The first replica receives 400 kbit/s | 13.5 | 13.6 | 13.3 | 13.4 |
+| Replicas of 0.3.0 | 25.9; 26.1; 2.10 | 15.9; 30.1; 2.44 | 15.8; 24.0; 1.95 | 15.5 to 16.8; 24; 1.95 |
+
+A alone gains the acknowledgement. The fetch gains the second replica, and frees the origin's link for the storm.
+
+**What failed.** The fetch was meant to be unable to delay the leader. It did: its responses filled the leader's slow uplink, and the
+leader's TCP acknowledgements waited behind them. Fetches now end if the leaders lose their rate before one has completed.
+
+## Costs
+
+- A leader uploads up to one copy for each other replica.
+- A replica that is incomplete at the commit also downloads the live files itself, beside the origin's copy. For one large file, it is
+  complete a quarter later than before, and the origin sends 2.6 copies instead of 2.1. Letting its own download wait was rejected: that download
+  is what completes a replica whose path from the origin is slow.
+- Where the origin's link is not the limit, each attempt to yield pauses the other replicas for 0.6 s, at most every 10 s in a long copy.
