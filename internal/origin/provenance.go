@@ -26,7 +26,8 @@ func (r epochRange) containsEpochs(previous, current index.Epoch) bool {
 	return r.First <= previous && r.Last == current
 }
 
-// loadTrustedEpochs returns the zero range if the file is missing or damaged.
+// loadTrustedEpochs returns the zero range if the file is missing or damaged. A backup lacks the file, so until an
+// epoch's first publish the released roster also says whether its head is trusted.
 func (o *origin) loadTrustedEpochs() (trusted epochRange, _ error) {
 	encoded, err := os.ReadFile(o.joinPath(trustedEpochsFileName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -35,10 +36,14 @@ func (o *origin) loadTrustedEpochs() (trusted epochRange, _ error) {
 	if json.Unmarshal(encoded, &trusted) != nil {
 		trusted = epochRange{}
 	}
+	if state := o.states.State(); state != nil && state.Head != nil && state.Roster.Rotation.TrustsPreviousKey &&
+		trusted.Last != state.Certificate.Epoch {
+		trusted = epochRange{First: index.ComputeEpoch(state.Head.Generation), Last: state.Certificate.Epoch}
+	}
 	return trusted, nil
 }
 
-// saveTrustedEpochs records the rotation of an unreleased state, because the released roster omits it.
+// saveTrustedEpochs records the rotation of an unreleased state, because the released roster omits its epochs.
 func (o *origin) saveTrustedEpochs(state *index.SignedState, previousEpoch index.Epoch) error {
 	rotation, epoch := state.Roster.Rotation, state.Certificate.Epoch
 	if !rotation.StartsEpoch {

@@ -154,6 +154,14 @@ func (o *origin) inheritPreviousState(ctx context.Context) error {
 	if err := o.saveTrustedEpochs(state, previousEpoch); err != nil {
 		return err
 	}
+	if head := completion.Head; head != nil && index.ComputeEpoch(head.Generation) < state.Certificate.Epoch {
+		trusted, err := o.loadTrustedEpochs()
+		if err != nil {
+			return err
+		}
+		completion.Roster.Rotation.TrustsPreviousKey = trusted.containsEpochs(index.ComputeEpoch(head.Generation),
+			state.Certificate.Epoch)
+	}
 	signed, err := o.swarm.SignState(o.key, state.Certificate, completion.Roster, completion.Head)
 	if err != nil {
 		return err

@@ -53,6 +53,9 @@ type Sources struct {
 func Prepare(
 	swarm *index.Swarm, options Options, sources Sources, now time.Time,
 ) (index.KeyCertificate, index.Roster, error) {
+	pending := sources.findPendingRotation()
+	isTheftRecovery := options.Stolen && options.Offline || pending.StartsEpoch && !pending.TrustsPreviousKey
+	options.Stolen, options.Offline = options.Stolen || pending.StartsEpoch, options.Offline || isTheftRecovery
 	base, err := sources.selectRoster(swarm, options)
 	if err != nil {
 		return index.KeyCertificate{}, index.Roster{}, err
@@ -69,13 +72,20 @@ func Prepare(
 		roster.SetVoters(voters)
 	}
 	roster.RecordChanges(base, now, assigned...)
-	roster.Rotation = index.Rotation{
-		StartsEpoch: options.Stolen, TrustsPreviousKey: !options.Stolen || !options.Offline,
-	}
+	roster.Rotation = index.Rotation{StartsEpoch: options.Stolen, TrustsPreviousKey: !isTheftRecovery}
 	rostersigner.DropExcessReasons(&roster)
 	// The new certificate starts a new order, so a sequence that a thief has exhausted does not carry over.
 	roster.Sequence = rostersigner.ComputeSequence(0, false, now)
 	return sources.computeNextCertificate(swarm, options, now), roster, nil
+}
+
+// findPendingRotation returns the flags of a rotation that no origin has completed. The key that it distrusts is still
+// the previous one of the next rotation.
+func (s Sources) findPendingRotation() index.Rotation {
+	if !IsUnreleased(s.Stored) || s.Public.StateVersion().CertificateSerial >= s.Stored.Certificate.Serial {
+		return index.Rotation{}
+	}
+	return s.Stored.Roster.Rotation
 }
 
 // selectRoster returns the roster that the rotation edits.

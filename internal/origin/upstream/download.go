@@ -46,7 +46,7 @@ type releaseCopy struct {
 	defects []string
 	// unusableForms stay stored, so that a further attempt does not download them again.
 	unusableForms fileSet
-	// hasAbsentForms is set if the source lacks a form of an index, and has another.
+	// hasAbsentForms is set if the source lacks an optional index, or a form of an index of which it has another.
 	hasAbsentForms bool
 }
 
@@ -173,6 +173,8 @@ func (c *releaseCopy) copyIndex(ctx context.Context, _ int, selected *aptIndex) 
 		c.defects = append(c.defects, defect.Error())
 	case selected.isRequired || !isAbsent:
 		c.failures[selected.path] = failure
+	default:
+		c.hasAbsentForms = true
 	}
 	return nil
 }
