@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -40,13 +41,16 @@ func (l Lists) writeBackdatedRelease(releasePath string, target Lists, date time
 		if strings.HasSuffix(path, ".gpg") {
 			content = nil
 		}
-		targetPath := target.LocateList(path)
-		err = durable.WriteFile(targetPath, dateFieldPattern.ReplaceAllLiteral(content, dateField), 0o644)
-		if err = cmp.Or(err, os.Chtimes(targetPath, backdatedModTime, backdatedModTime)); err != nil {
+		content = dateFieldPattern.ReplaceAllLiteral(content, dateField)
+		if err := writeBackdatedFile(target.LocateList(path), content); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func writeBackdatedFile(path string, content []byte) error {
+	return cmp.Or(durable.WriteFile(path, content, 0o644), os.Chtimes(path, backdatedModTime, backdatedModTime))
 }
 
 // hasSignerRestriction reports whether the suite's present release file is signed, and names the keys of the next one.
@@ -56,13 +60,22 @@ func (l Lists) hasSignerRestriction(releasePath string) bool {
 }
 
 // ResetSuite is like [Lists.RemoveSuite], but leaves a backdated release file if that has a Signed-By field.
-// apt then accepts a release file of earliestDate or later, and only from those keys.
-func (l Lists) ResetSuite(releasePath string, earliestDate time.Time) error {
-	if !l.hasSignerRestriction(releasePath) {
+// apt then accepts a release file of earliestDate or later, and only from those keys. Otherwise a signed suite keeps an
+// empty Release.gpg file if expectsSignature is set. apt then refuses an unsigned release file even with trusted=yes.
+func (l Lists) ResetSuite(releasePath string, earliestDate time.Time, expectsSignature bool) error {
+	if !l.hasSignerRestriction(releasePath) && (!expectsSignature || !l.IsSigned(releasePath)) {
 		return l.RemoveSuite(releasePath)
 	}
 	if err := l.RemoveIndexes(releasePath); err != nil {
 		return err
 	}
-	return l.writeBackdatedRelease(releasePath, l, earliestDate)
+	if l.hasSignerRestriction(releasePath) {
+		return l.writeBackdatedRelease(releasePath, l, earliestDate)
+	}
+	signaturePath := CutReleaseName(l.LocateList(releasePath)) + "Release.gpg"
+	if err := writeBackdatedFile(signaturePath, nil); err != nil {
+		return err
+	}
+	isSignature := func(path string) bool { return path == signaturePath }
+	return removeInOrder(slices.DeleteFunc(l.ListReleaseFiles(releasePath), isSignature)...)
 }

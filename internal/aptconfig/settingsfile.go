@@ -14,12 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// installHookFormat takes hookFirstWord and the script's path. apt runs the command inside DPkg::Chroot-Directory,
-// but the hold and the withdrawals are those of apt's own root.
-const installHookFormat = "%[1]s && root=/proc/$PPID/root && " +
-	"if [ ! $root/ -ef / ] && [ -x $root'%[2]s' ] && [ -x /usr/sbin/chroot ]; " +
-	"then /usr/sbin/chroot $root '%[2]s' $PPID; else [ ! -x '%[2]s' ] || '%[2]s' $PPID; fi"
-
 var settingLinePattern = regexp.MustCompile(`(?m)^(\S+) "(.*)";$`)
 
 // lockSettings keeps other processes from changing the settings file until the caller calls unlock.
@@ -71,10 +65,9 @@ func (s System) formatSettings(programPath string, archives []Settings) (string,
 	}
 	addSetting("APT::Update::Pre-Invoke::", formatHook(updateHookName)+" before $PPID")
 	addSetting("APT::Update::Post-Invoke::", formatHook(updateHookName)+" after $PPID")
-	addSetting("DPkg::Pre-Install-Pkgs::", fmt.Sprintf(installHookFormat, hookFirstWord,
-		s.resolvePath(launcherDirectory, installHookName)))
-	addSetting("APT::Update::Post-Invoke::", formatHook(pinHookName)+" update")
-	addSetting("DPkg::Post-Invoke::", formatHook(pinHookName)+" dpkg")
+	addSetting("DPkg::Pre-Install-Pkgs::", formatInstallHook(s.resolvePath(launcherDirectory, installHookName)))
+	addSetting("APT::Update::Post-Invoke::", formatHook(pinHookName)+" update $PPID")
+	addSetting("DPkg::Post-Invoke::", formatHook(pinHookName)+" dpkg $PPID")
 	addSetting("DPkg::Tools::Options::"+hookFirstWord+"::Version", 2)
 	addSetting("DPkg::Post-Invoke::", formatHook(cleanupHookName))
 	for _, setting := range plainListSettings {

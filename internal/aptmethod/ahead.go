@@ -49,8 +49,8 @@ func (m *method) describeUpdate(d *download) ahead.Update {
 	}
 }
 
-// recordAhead precedes the delivery of the peer's release file d. mirrorDate is zero without the mirror's file.
-func (m *method) recordAhead(d *download, mirrorDate time.Time) {
+// recordAhead precedes the delivery of the peer's release file d. mirror is zero without the mirror's file.
+func (m *method) recordAhead(d *download, mirror debian.ReleaseIdentity) {
 	var indexNames []string
 	for name, availability := range d.release.queryIndexes() {
 		if availability == aptprotocol.AvailabilityAbsent {
@@ -62,8 +62,8 @@ func (m *method) recordAhead(d *download, mirrorDate time.Time) {
 	// The update must not fail for the record, which serves only later commands.
 	_ = m.aheadRecords.Save(ahead.Record{
 		ListPath: d.outputPath(), ArchivePath: d.Path, SourceURI: aptconfig.RemoveCredentials(d.repositoryURI()),
-		ServerURLs: m.listServerURLs(d), RequiresTLS: !d.allowsClearText(), MirrorDate: mirrorDate,
-		IndexNames: indexNames,
+		ServerURLs: m.listServerURLs(d), RequiresTLS: !d.allowsClearText(), MirrorDate: mirror.Date,
+		IsMirrorSigned: len(mirror.SignerIDs) > 0, IndexNames: indexNames,
 	}, d.outputPath()+peerSuffix)
 }
 

@@ -91,7 +91,7 @@ func (m *method) offerPeerRelease(d *download, update ahead.Update, warnings ...
 	if !update.UsesPeerRelease() {
 		return false
 	}
-	m.recordAhead(d, update.Mirror.Date)
+	m.recordAhead(d, update.Mirror)
 	os.Remove(d.outputPath() + mirrorSuffix)
 	// apt sends this time in If-Modified-Since, so a later one than the signed Date would hide the mirror's updates.
 	signedTime := unix.NsecToTimeval(cmp.Or(update.Peer.Date, time.Unix(1, 0)).UnixNano())

@@ -2,6 +2,7 @@ package aptmethod
 
 import (
 	"bytes"
+	"context"
 	"net/url"
 	"os"
 	"path"
@@ -70,7 +71,13 @@ func (m *method) isAuthentic(d *download) bool {
 	// apt rejects an unsigned file by itself unless the source has trusted=yes, so this only chooses the better file.
 	mayBeUnsigned := isNamed && !m.lists.IsSigned(d.outputPath())
 	return m.verifyRelease(d, peerPath, d.release.signature) ||
-		mayBeUnsigned && !m.verifyRelease(d, d.outputPath()+mirrorSuffix, nil)
+		mayBeUnsigned && !m.verifyRelease(d, d.outputPath()+mirrorSuffix, nil) && !m.mayBeRelayed(d, content)
+}
+
+func (m *method) mayBeRelayed(d *download, content []byte) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), m.configuration.PeerTimeout())
+	defer cancel()
+	return m.gateway.endpoint.MayBeRelayed(ctx, d.Path, content)
 }
 
 // verifyRelease reports whether apt's own method accepts the signature of the version of d at releasePath.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 
+	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/storage/catalog"
@@ -24,17 +25,33 @@ func (o *origin) newContentServer() *contentserver.Server {
 			}
 			return o.states.State()
 		},
-		LookupPath: func(_ context.Context, archivePath string) (catalog.Record, bool, error) {
-			return o.catalog.Lookup(archivePath)
-		},
+		LookupPath: o.lookupPath,
 		// Without a tracker majority, a restored origin cannot know that a later generation exists.
 		MayLackEntries: func() bool { return o.catalog.LacksRetired() || !o.statistics.isSynchronized.Load() },
 		IsRecovering:   o.isRecovering, IsKnownHash: o.isKnownHash,
 		ConfirmWithdrawals: func(ctx context.Context) { o.confirmation.Confirm(ctx) },
 		ConfirmGeneration:  o.confirmation.Confirm,
 		IsWithdrawn:        func(contentHash index.Hash) bool { return o.states.Roster().IsWithdrawn(contentHash) },
+		MayBeWithdrawn:     o.mayHaveExpired,
 		ReportMissing:      func(contentHash index.Hash) bool { return o.restorer.ReportMissing(contentHash) },
 	})
+}
+
+// mayHaveExpired reports whether blob may be a file whose withdrawal and expiry a restored origin has missed.
+func (o *origin) mayHaveExpired(blob index.Blob) bool {
+	isUnapplied := o.isBehind() && o.catalog.HasUnappliedExpiry()
+	return o.catalog.MayHaveExpired(blob, o.states.Roster().LastExpiry(), isUnapplied)
+}
+
+// isBehind reports whether the origin knows a later generation than that of its catalog.
+func (o *origin) isBehind() bool { return o.catalog.Generation() < o.states.StateVersion().Generation }
+
+// lookupPath finds a mutable path only in the newest generation that the origin knows.
+func (o *origin) lookupPath(_ context.Context, archivePath string) (catalog.Record, bool, error) {
+	if !debian.IsImmutablePath(archivePath) && o.isBehind() && !o.waitForCatalog() {
+		return catalog.Record{}, false, nil
+	}
+	return o.catalog.Lookup(archivePath)
 }
 
 // confirmState learns what the backup of a restored origin lacks, and what a second origin has signed.
@@ -67,8 +84,7 @@ func (o *origin) isKnownHash(contentHash index.Hash) bool {
 
 // isRecovering reports whether the catalog or the store's database may lack a file that the origin has.
 func (o *origin) isRecovering() bool {
-	generation := o.catalog.Generation()
-	if generation < o.states.StateVersion().Generation || generation == 0 && !o.statistics.isSynchronized.Load() {
+	if o.isBehind() || o.catalog.Generation() == 0 && !o.statistics.isSynchronized.Load() {
 		return true
 	}
 	return o.isStoreRebuilding()

@@ -185,7 +185,7 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 		return err
 	}
 	defer o.catalog.Close()
-	o.catalog.ReadExpiryTime = func() time.Time { return o.states.Roster().LastExpiryTime() }
+	o.catalog.ReadExpiry = func() index.Expiry { return o.states.Roster().LastExpiry() }
 	storeOptions := store.Options{
 		IsProtected: o.collector.IsReferenced, OnRemove: o.handleRemoval, Logger: o.Logger,
 		OnRestore: func(index.Blob) { notify.SendSignal(o.restoreRequests) },
@@ -200,6 +200,7 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 	o.collector.RetainedGenerations, o.collector.IsStoreRebuilding = o.RetainedGenerations, o.isStoreRebuilding
 	o.exchange = exchange.New(exchange.Config{
 		ID: o.identity.ID(), Store: o.store, Logger: o.Logger, IsOrigin: true, Gossip: o.states,
+		IsRefused: o.mayHaveExpired,
 	})
 	o.confirmation = confirmation.NewShared(o.confirmState)
 	o.server = o.newContentServer()

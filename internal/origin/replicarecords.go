@@ -2,6 +2,7 @@ package origin
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,8 +36,10 @@ const (
 // replicaRecords reads and merges the records of which each replica has a copy. It is safe for concurrent use.
 type replicaRecords struct {
 	directory *stateDirectory
-	log       *publishlog.Log
-	account   *account.Account
+	// key signs the copies of account.
+	key     ed25519.PrivateKey
+	log     *publishlog.Log
+	account *account.Account
 	// mutex serializes the updates of the two files.
 	mutex        sync.Mutex
 	entryEncoder mirrormetadata.EntryEncoder
@@ -48,7 +51,7 @@ func (r *replicaRecords) ReadRecord(name replication.RecordName) ([]byte, error)
 		return r.readFile(publishedEntriesFileName)
 	}
 	if name == replication.Account {
-		return r.account.EncodeCopy()
+		return r.signAccount()
 	}
 	if generations := r.listPublishes(); len(generations) > 0 {
 		return json.Marshal(generations)
@@ -56,10 +59,11 @@ func (r *replicaRecords) ReadRecord(name replication.RecordName) ([]byte, error)
 	return nil, nil
 }
 
-// MergeRecord implements [replication.Source]. It ignores a damaged log or account, which the origin's then replaces.
+// MergeRecord implements [replication.Source]. It ignores a damaged log, and an account that no origin has signed.
+// The origin's record then replaces it.
 func (r *replicaRecords) MergeRecord(name replication.RecordName, content []byte) error {
 	if name == replication.Account {
-		if r.account.MergeCopy(time.Now(), content) == nil {
+		if r.mergeAccount(content) == nil {
 			_ = r.account.Save() // The reporter repeats a failed save, and reports it.
 		}
 		return nil
@@ -83,6 +87,22 @@ func (r *replicaRecords) MergeRecord(name replication.RecordName, content []byte
 		return err
 	}
 	return durable.WriteFile(r.directory.joinPath(copiedLogFileName), encoded, 0o600)
+}
+
+func (r *replicaRecords) signAccount() ([]byte, error) {
+	encoded, err := r.account.EncodeCopy()
+	if err != nil {
+		return nil, err
+	}
+	return r.directory.swarm.SignRecord(r.key, r.directory.states.State().Certificate, encoded), nil
+}
+
+func (r *replicaRecords) mergeAccount(document []byte) error {
+	encoded, err := r.directory.swarm.VerifyRecord(r.directory.states.State().Certificate.Epoch, document)
+	if err != nil {
+		return err
+	}
+	return r.account.MergeCopy(time.Now(), encoded)
 }
 
 // mergePublishedEntries acts only on an origin that has never published. Any other has its own record, to which a

@@ -23,7 +23,7 @@ type replicationSource struct {
 }
 
 func (o *origin) openReplicaSet() (err error) {
-	o.records = &replicaRecords{directory: o.stateDirectory, log: o.log}
+	o.records = &replicaRecords{directory: o.stateDirectory, key: o.key, log: o.log}
 	o.replicas, err = replication.NewSet(replication.Config{
 		Key: o.key, Source: replicationSource{o, o.records}, Store: o.store, States: o.states,
 		RetainedGenerations: o.RetainedGenerations, Logger: o.Logger,

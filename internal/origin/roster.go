@@ -133,6 +133,9 @@ func (o *origin) editRoster(ctx context.Context, change RosterChange) (result Ro
 	if err := applyWithdrawalChanges(&result, change); err != nil {
 		return result, err
 	}
+	if len(change.ExpireWithdrawals) > 0 {
+		result.Roster.LastExpiredGeneration = max(1, o.catalog.FindLastExpiredGeneration(o.RetainedGenerations))
+	}
 	result.Roster.RecordChanges(current, time.Now(), listAssignedSettings(change, result)...)
 	if current.Validate() != nil {
 		rostersigner.DropExcessReasons(&result.Roster)

@@ -100,6 +100,8 @@ func (p *peer) readHeldReleases(ctx context.Context) error {
 		err := p.fetcher.ReadEntry(ctx, entry, func(text io.Reader) error {
 			release, err := debian.ReadReleaseIdentity(text)
 			if err == nil {
+				signature, isFound, _ := p.catalog.Lookup(entry.Path + ".gpg")
+				release.HasDetachedSignature = isFound && !signature.Retired
 				p.heldReleases.addRelease(generation, release)
 			}
 			return err

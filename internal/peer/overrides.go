@@ -12,6 +12,7 @@ import (
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/monitoring"
 	"pkgswarm/internal/format/aptprotocol"
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/localstate"
 )
 
@@ -86,7 +87,16 @@ func (p *peer) serveOverrides(writer http.ResponseWriter, request *http.Request)
 	overrides := p.buildOverrides()
 	overrides.IsCurrent, overrides.SignedStates = isCurrent, aptprotocol.EncodeStates(p.states)
 	overrides.GatewayIdentity, overrides.ServedGeneration = aptprotocol.GatewayIdentity{}, 0
-	_ = json.NewEncoder(writer).Encode(overrides)
+	if archivePath := request.URL.Query().Get(aptprotocol.HashParameter); archivePath != "" {
+		if record, isFound, _ := p.catalog.Lookup(archivePath); isFound && !record.Retired {
+			overrides.FileHashes = map[string]index.Hash{archivePath: record.SHA256}
+		}
+	}
+	content, _ := json.Marshal(overrides)
+	if challenge := request.Header.Get(aptprotocol.ChallengeHeader); challenge != "" {
+		aptprotocol.SignContent(writer.Header(), p.local.State().GatewayKey, challenge, content)
+	}
+	_, _ = writer.Write(content) // An error means that the client has left.
 }
 
 // confirmWithdrawals waits for the withdrawals that the peer may have missed, and reports whether it has them.
@@ -100,7 +110,7 @@ func (p *peer) confirmWithdrawals(ctx context.Context, confirmation aptprotocol.
 	if !isOffline {
 		p.heads.WaitForFirstAnswer(ctx)
 	}
-	return ctx.Err() == nil && p.heads.Confirmation().StartQuery().Wait(ctx)
+	return ctx.Err() == nil && p.heads.ConfirmWithdrawalsByAuthority(ctx)
 }
 
 // saveOverrides durably updates the apt method's copy of the hold and the withdrawals.

@@ -165,8 +165,8 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		return err
 	}
 	defer p.states.Close()
-	if config.KeyPath != "" {
-		p.catalog.ReadExpiryTime = func() time.Time { return p.states.Roster().LastExpiryTime() }
+	if config.KeyPath != "" || config.ExportDirectory != "" {
+		p.catalog.ReadExpiry = p.readExpiry
 	}
 	closeReplicaRole, err := p.openReplicaRole()
 	if err != nil {

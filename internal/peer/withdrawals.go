@@ -29,6 +29,14 @@ func (p *peer) keepsWithdrawal(roster index.Roster, contentHash index.Hash) bool
 	return p.isOnHold() && (p.states.State() == nil || roster.MayHaveExpired(contentHash))
 }
 
+// readExpiry returns zero on hold, because no source may have the index of the held generation.
+func (p *peer) readExpiry() index.Expiry {
+	if p.isOnHold() {
+		return index.Expiry{}
+	}
+	return p.states.Roster().LastExpiry()
+}
+
 // listWithdrawals maps each hash that this peer refuses under roster to the publisher's reason.
 func (p *peer) listWithdrawals(roster index.Roster) map[index.Hash]string {
 	withdrawals := map[index.Hash]string{}

@@ -53,6 +53,12 @@ func (r *Receiver) pinBlobs(request request) ([]byte, error) {
 	if err := r.applyPins(request, generation, blobs); err != nil {
 		return nil, err
 	}
+	// The first pins of a process are its manifest. Even one that is not exhaustive has all of its late deltas.
+	if request.query.Get(serialParameter) == "0" {
+		if err := r.unpinUnlisted(request, request.state.Version().Generation, blobs, r.isLateDelta); err != nil {
+			return nil, err
+		}
+	}
 	if request.query.Has(sweepParameter) {
 		if err := r.inventory.sweepAllPins(request.ctx); err != nil {
 			return nil, fmt.Errorf("check the pinned files: %w", err)
@@ -71,19 +77,31 @@ func (r *Receiver) replacePins(request request) ([]byte, error) {
 	if err := r.applyPins(request, generation, blobs); err != nil {
 		return nil, err
 	}
+	if err := r.unpinUnlisted(request, generation, blobs, func(index.Hash) bool { return true }); err != nil {
+		return nil, err
+	}
+	return r.encodePinResponse()
+}
+
+// unpinUnlisted ends the selected pins up to generation, except those of blobs.
+func (r *Receiver) unpinUnlisted(
+	request request, generation uint64, blobs []index.Blob, isSelected func(index.Hash) bool,
+) error {
 	pinned, err := r.config.Pins.listPinned(index.Hash{}, math.MaxInt)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	listed := slices.SortedFunc(slices.Values(listHashes(blobs)), compareHashes)
 	unlisted := slices.DeleteFunc(pinned, func(contentHash index.Hash) bool {
 		_, isListed := slices.BinarySearchFunc(listed, contentHash, compareHashes)
-		return isListed
+		return isListed || !isSelected(contentHash)
 	})
-	if err := r.config.Pins.unpinContents(unlisted, generation, request.state.Certificate.Epoch); err != nil {
-		return nil, err
-	}
-	return r.encodePinResponse()
+	return r.config.Pins.unpinContents(unlisted, generation, request.state.Certificate.Epoch)
+}
+
+func (r *Receiver) isLateDelta(contentHash index.Hash) bool {
+	blob, isStored := r.config.Store.LookupHash(contentHash)
+	return isStored && blob.Key == index.DeriveLateKey(contentHash)
 }
 
 func (r *Receiver) encodePinResponse() ([]byte, error) {

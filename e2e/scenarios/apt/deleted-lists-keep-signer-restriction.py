@@ -4,10 +4,10 @@
 Trigger: "apt disable" deletes lists that are ahead. With --held, a hold deletes later lists while the peer is stopped, and then ends.
 The mirror then serves a forged suite, signed with another key of trusted.gpg.d, and afterward the genuine one.
 With --unsigned, the source has trusted=yes, the release file has no Signed-By, and the forged suite has no signature.
+--held-unsigned combines both.
 Expected, on apt 2.6 and apt 3: the forged version is no candidate, and the genuine one is. The control deletes no lists.
 """
-# variants: --held --unsigned
-# expected-failure --unsigned: actual \[\{'9'\}
+# variants: --held --unsigned --held-unsigned
 from lib import IS_CONTROL
 
 import email.utils
@@ -20,7 +20,7 @@ from lib.check import run_check
 from lib.process import run_command
 from lib.site import RELEASES, start_site
 
-IS_HELD, IS_UNSIGNED = "--held" in sys.argv, "--unsigned" in sys.argv
+IS_HELD, IS_UNSIGNED = (bool({flag, "--held-unsigned"} & set(sys.argv)) for flag in ("--held", "--unsigned"))
 
 
 def check_promise():

@@ -41,6 +41,7 @@ class Machine:
 
     def __init__(self, site: "Site", release: str) -> None:
         self.site, self.release = site, release
+        self.command_prefix: list[str] = []
         directory = site.cluster.directory / f"machine{len(site.mount_points)}"
         self.root = directory / "root"
         for name in ("root", "upper", "work"):
@@ -61,8 +62,9 @@ class Machine:
         (self.root / path).chmod(mode)
 
     def start_script(self, script: str) -> subprocess.Popen[str]:
-        return subprocess.Popen(["chroot", self.root, "sh", "-c", script], env=MACHINE_ENVIRONMENT, text=True, errors="replace",
-                                stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, start_new_session=True)
+        return subprocess.Popen([*self.command_prefix, "chroot", self.root, "sh", "-c", script], env=MACHINE_ENVIRONMENT, text=True,
+                                errors="replace", stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+                                start_new_session=True)
 
     def run_script(self, script: str, timeout_s: float = 100) -> ScriptResult:
         start_time, process = time.monotonic(), self.start_script(script)

@@ -6,7 +6,6 @@ With --inflated, it has one earlier hour with invented bytes. That replica is th
 Expected: the report is unchanged. In the control, the replica restarts with its own record.
 """
 # variants: --inflated
-# expected-failure --inflated: actual ..package_bytes.: 1050000
 from lib import IS_CONTROL
 
 import gzip

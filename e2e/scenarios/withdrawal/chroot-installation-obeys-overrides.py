@@ -12,7 +12,6 @@ With --without-proc, /target has no /proc.
 Expected, on apt 2.6 and apt 3: the package is not installed. The control installs into the machine's own root.
 """
 # variants: --enabled --hold --missed --without-proc
-# expected-failure --without-proc: refused package installed: expected False, actual .*True
 
 from lib import IS_CONTROL
 

@@ -45,7 +45,11 @@ print_cached_paths() {
 print_action_paths() {
 	while read -r name _ _ version action; do
 		case $action in
-		/*) printf '%s\n' "$action" ;;
+		/*)
+			printf '%s\n' "$action"
+			# If nala cannot download its own name for the file, apt installs the one in its cache.
+			[ -e "$action" ] || print_cached_paths "$name" "$version" || return
+			;;
 		'' | '**REMOVE**' | '**CONFIGURE**') ;;
 		*) print_cached_paths "$name" "$version" || return ;;
 		esac
@@ -100,7 +104,7 @@ if ! can_start_program || ! withdrawals=$(run_program print-withdrawals 2>/dev/n
 	}
 fi
 # apt's sandbox user must not replace a plain package while the hooks and dpkg read it. This follows the query, which
-# may need the directory. The next apt that locks the cache returns it to that user.
+# may need the directory. The hooks after dpkg and before an update return it to that user.
 case $paths in
 *'@PLAIN_SUFFIX@'*) chown 0 '@CACHE_DIRECTORY@/archives/partial' 2>/dev/null ;;
 esac

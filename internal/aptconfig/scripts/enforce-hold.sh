@@ -6,12 +6,21 @@
 [ -x '@PROGRAM@' ] && [ -O '@SCRIPT_DIRECTORY@' ] || exit 0
 # shellcheck source-path=SCRIPTDIR source=functions.sh
 . '@SCRIPT_DIRECTORY@/functions'
+enter_apt_directory "$2"
 
 run_program() { print_configuration | '@PROGRAM@' apt "$1"; }
 
 # The method replaces a list of plain packages that it cannot download with an empty one, which apt would keep.
 for path in '@LISTS_DIRECTORY@'/*_'@PLAIN_LIST@'; do
 	[ "$1" != before ] || [ ! -e "$path" ] || [ -s "$path" ] || rm -f "$path"
+done
+# An installation that has ended before dpkg has not returned this directory to apt's sandbox user.
+cache_directory='@CACHE_DIRECTORY@/archives'
+for path in "$cache_directory"/partial/*'@PLAIN_SUFFIX@'; do
+	if [ -e "$path" ] && [ -r /proc/locks ] && ! grep -q ":$(stat -c %i "$cache_directory/lock") " /proc/locks; then
+		chown _apt "$cache_directory/partial"
+	fi 2>/dev/null
+	break
 done
 [ "$1" != before ] || renew_copies
 apt_id=$2

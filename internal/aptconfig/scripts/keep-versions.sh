@@ -1,11 +1,13 @@
 #!/bin/sh
 # Written by "pkgswarm apt enable". apt runs it with the argument "update" after each update, and "dpkg" after dpkg.
+# The second argument is its process ID.
 # It keeps the installed version of each package whose upgrade needs a withdrawn file, so that other upgrades proceed.
 # It never fails: without the pins, the upgrade reports the withdrawal.
 # shellcheck disable=SC3067 # dash and bash have -O.
 [ -O '@SCRIPT_DIRECTORY@' ] || exit 0
 # shellcheck source-path=SCRIPTDIR source=functions.sh
 . '@SCRIPT_DIRECTORY@/functions'
+enter_apt_directory "$2"
 
 has_kept_package_changed() {
 	# shellcheck disable=SC2016 # dpkg-query expands them.

@@ -8,6 +8,8 @@ for path in *'@PLAIN_SUFFIX@' *'.deb@LEGACY_PLAIN_SUFFIX@'; do
 	[ ! -e "$path" ] || set -- "$@" "${path%%_*}"
 done
 [ $# -gt 0 ] || exit 0
+# The check for withdrawals has taken this directory from apt's sandbox user. python-apt would download as root.
+chown _apt . 2>/dev/null
 
 # Succeeds if the file $1, NAME_VERSION_ARCHITECTURE.*, is obsolete beside the version $2 for the architecture $3.
 is_obsolete() {

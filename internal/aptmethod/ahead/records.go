@@ -31,6 +31,7 @@ const (
 	sourceKey     = "source"
 	serverKey     = "server"
 	mirrorDateKey = "mirror-date"
+	signedKey     = "mirror-is-signed"
 	tlsKey        = "requires-tls"
 	indexKey      = "index"
 )
@@ -46,6 +47,8 @@ type Record struct {
 	RequiresTLS bool
 	// MirrorDate is the latest Date that the source has given.
 	MirrorDate time.Time
+	// IsMirrorSigned is set if the source has given a signed release file.
+	IsMirrorSigned bool
 	// IndexNames has the selected indexes that the generation had, as the end of each uncompressed list's name.
 	IndexNames []string
 	hashes     []string
@@ -98,6 +101,8 @@ func (r Records) Read(releasePath string) (record Record, isAhead bool) {
 			record.IndexNames = append(record.IndexNames, value)
 		case tlsKey:
 			record.RequiresTLS = value == "true"
+		case signedKey:
+			record.IsMirrorSigned = value == "true"
 		case mirrorDateKey:
 			seconds, _ := strconv.ParseInt(value, 10, 64)
 			record.MirrorDate = time.Unix(seconds, 0)
@@ -112,7 +117,7 @@ func (r Records) Read(releasePath string) (record Record, isAhead bool) {
 func (r Records) write(record Record) error {
 	lines := slices.Concat([]string{record.ArchivePath}, record.hashes, []string{
 		sourceKey + " " + record.SourceURI, fmt.Sprint(tlsKey, " ", record.RequiresTLS),
-		fmt.Sprint(mirrorDateKey, " ", record.MirrorDate.Unix()),
+		fmt.Sprint(mirrorDateKey, " ", record.MirrorDate.Unix()), fmt.Sprint(signedKey, " ", record.IsMirrorSigned),
 	})
 	for _, serverURL := range record.ServerURLs {
 		lines = append(lines, serverKey+" "+serverURL)
@@ -134,6 +139,7 @@ func (r Records) Save(record Record, peerPath string) error {
 	if _, isAhead := r.Read(record.ListPath); isAhead {
 		record.hashes = append(record.hashes, hashFile(r.Lists.LocateRelease(record.ListPath)))
 	}
+	record.IsMirrorSigned = record.IsMirrorSigned || r.isMirrorSigned(record.ListPath)
 	if mirrorDate := r.readMirrorDate(record.ListPath); mirrorDate.After(record.MirrorDate) {
 		record.MirrorDate = mirrorDate
 	}
@@ -149,12 +155,20 @@ func (r Records) readMirrorDate(releasePath string) time.Time {
 	return record.MirrorDate
 }
 
+// isMirrorSigned reports whether the suite's source has given a signed release file.
+func (r Records) isMirrorSigned(releasePath string) bool {
+	record, isAhead := r.Read(releasePath)
+	return record.IsMirrorSigned || !isAhead && r.Lists.IsSigned(releasePath)
+}
+
 // ResetForHold deletes the suite's lists, so that apt accepts the held release file. It first records the latest Date
 // that the source has given, which limits a later return to the mirror.
-func (r Records) ResetForHold(releasePath string) error {
+func (r Records) ResetForHold(releasePath string, isHeldSigned bool) error {
 	// The hold must not fail for the record, which serves only later commands.
-	_ = r.write(Record{ListPath: releasePath, MirrorDate: r.readMirrorDate(releasePath)})
-	return r.Lists.ResetSuite(releasePath, time.Time{})
+	_ = r.write(Record{
+		ListPath: releasePath, MirrorDate: r.readMirrorDate(releasePath), IsMirrorSigned: r.isMirrorSigned(releasePath),
+	})
+	return r.Lists.ResetSuite(releasePath, time.Time{}, isHeldSigned)
 }
 
 // ObserveMirror updates the suite's record when apt gets mirror, the mirror's release file. It deletes the record only
@@ -212,7 +226,7 @@ func (r Records) RemoveObsolete() (err error) {
 // RemoveLists deletes the lists of each suite that is ahead, and then all records. It reports whether there were any.
 func (r Records) RemoveLists() (hasRemoved bool, err error) {
 	for _, record := range r.List() {
-		if err := r.Lists.ResetSuite(record.ListPath, record.MirrorDate); err != nil {
+		if err := r.Lists.ResetSuite(record.ListPath, record.MirrorDate, record.IsMirrorSigned); err != nil {
 			return hasRemoved, err
 		}
 		hasRemoved = true

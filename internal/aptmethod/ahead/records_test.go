@@ -60,8 +60,9 @@ func TestOnlyListsThatAreStillAheadAreRemoved(t *testing.T) {
 	hasRemoved, err := records.RemoveLists()
 	testcheck.RequireNoError(t, err)
 	expected := []string{
-		"ahead_nested_InRelease", "ahead_nested_main_Packages", "auxfiles",
-		"replaced_InRelease", "replaced_main_Packages", "unrecorded_InRelease", "unrecorded_main_Packages",
+		"ahead_Release.gpg", "ahead_nested_InRelease", "ahead_nested_main_Packages", "auxfiles",
+		"failed-update_Release.gpg", "replaced_InRelease", "replaced_main_Packages",
+		"unrecorded_InRelease", "unrecorded_main_Packages",
 	}
 	if actual := listNames(records); !hasRemoved || !slices.Equal(actual, expected) {
 		t.Errorf("expected a removal and %q, actual %t and %q", expected, hasRemoved, actual)

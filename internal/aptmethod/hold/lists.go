@@ -34,7 +34,7 @@ func (h Hold) RemoveLaterLists(listsDirectory string) (releaseNames []string, er
 	releaseNames = h.listLaterReleases(listsDirectory, listNames(listsDirectory))
 	records := ahead.Records{Lists: aptconfig.Lists{Directory: listsDirectory}}
 	for _, releaseName := range releaseNames {
-		if err := records.ResetForHold(releaseName); err != nil {
+		if err := records.ResetForHold(releaseName, h.isHeldSigned(records.ReadPresent(releaseName))); err != nil {
 			return nil, err
 		}
 	}
@@ -45,6 +45,15 @@ func (h Hold) RemoveLaterLists(listsDirectory string) (releaseNames []string, er
 		}
 	}
 	return releaseNames, nil
+}
+
+// isHeldSigned reports whether each held release file that may be an earlier version of present has a signature.
+func (h Hold) isHeldSigned(present debian.ReleaseIdentity) bool {
+	return !slices.ContainsFunc(h.overrides.HeldReleases, func(held debian.ReleaseIdentity) bool {
+		mayBeEarlier := held.MayShareArchive(present) &&
+			(held.Suite == present.Suite || held.Codename == present.Codename)
+		return mayBeEarlier && len(held.SignerIDs) == 0 && !held.HasDetachedSignature
+	})
 }
 
 func (h Hold) listLaterReleases(listsDirectory string, names []string) []string {

@@ -3,6 +3,7 @@ package aptprotocol
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ const (
 	ConnectionSignatureHeader = "Pkgswarm-Connection-Signature"
 	// ForwardedSignatureHeader covers only the challenge, so another process can relay it.
 	ForwardedSignatureHeader = "Pkgswarm-Forwarded-Signature"
+	// ContentSignatureHeader covers the challenge and the body at [OverridesPath], so no relay can change that.
+	ContentSignatureHeader = "Pkgswarm-Content-Signature"
 	// SignatureHeader is the only signature of release 0.3.0, and covers only the challenge. A later peer omits it for
 	// a challenge with challengePrefix, so no relay can make that peer pass for an earlier one.
 	SignatureHeader = "Pkgswarm-Signature"
@@ -40,6 +43,7 @@ var ErrNotThePeer = errors.New("the process on the gateway's port is not the pee
 var (
 	connectionSignatureOptions = &ed25519.Options{Context: "pkgswarm gateway connection"}
 	forwardedSignatureOptions  = &ed25519.Options{Context: "pkgswarm forwarded gateway"}
+	contentSignatureOptions    = &ed25519.Options{Context: "pkgswarm gateway content"}
 )
 
 // GatewayIdentity is what a gateway must prove. The zero value, before the first contact, accepts any.
@@ -68,6 +72,35 @@ func SignChallenge(header http.Header, key ed25519.PrivateKey, challenge string,
 	setSignature(ForwardedSignatureHeader, []byte(challenge), forwardedSignatureOptions)
 }
 
+// SignContent signs content, the body of the response to challenge, in header.
+func SignContent(header http.Header, key ed25519.PrivateKey, challenge string, content []byte) {
+	signature, _ := key.Sign(nil, formatContentMessage(challenge, content), contentSignatureOptions)
+	header.Set(ContentSignatureHeader, hex.EncodeToString(signature))
+}
+
+func formatContentMessage(challenge string, content []byte) []byte {
+	return fmt.Appendf(nil, "%x %s", sha256.Sum256(content), challenge)
+}
+
+// verifyContent returns [ErrNotThePeer] unless the key of i has signed content, or header proves a peer of release
+// 0.3.0, which signs none. Without a key it accepts any content.
+func (i GatewayIdentity) verifyContent(header http.Header, challenge string, content []byte) error {
+	message := formatContentMessage(challenge, content)
+	if len(i.GatewayKey) == 0 ||
+		hasSignature(header, i.GatewayKey, ContentSignatureHeader, message, contentSignatureOptions) ||
+		hasSignature(header, i.GatewayKey, SignatureHeader, []byte(challenge), &ed25519.Options{}) {
+		return nil
+	}
+	return ErrNotThePeer
+}
+
+func hasSignature(
+	header http.Header, key ed25519.PublicKey, name string, message []byte, options *ed25519.Options,
+) bool {
+	signature, _ := hex.DecodeString(header.Get(name))
+	return len(key) == ed25519.PublicKeySize && ed25519.VerifyWithOptions(key, message, signature, options) == nil
+}
+
 func formatConnectionMessage(challenge string, gatewayAddress net.Addr) []byte {
 	address := gatewayAddress.(*net.TCPAddr).AddrPort()
 	return fmt.Appendf(nil, "%s %d %s", address.Addr().Unmap().WithZone(""), address.Port(), challenge)
@@ -78,26 +111,18 @@ func formatConnectionMessage(challenge string, gatewayAddress net.Addr) []byte {
 func (i GatewayIdentity) verifyChallenge(
 	header http.Header, challenge string, gatewayAddress net.Addr,
 ) (GatewayIdentity, error) {
-	decodeHeader := func(name string) []byte {
-		value, _ := hex.DecodeString(header.Get(name))
-		return value
-	}
 	key := i.GatewayKey
 	if len(key) == 0 {
-		key = decodeHeader(KeyHeader)
-	}
-	hasSignature := func(name string, message []byte, options *ed25519.Options) bool {
-		return len(key) == ed25519.PublicKeySize &&
-			ed25519.VerifyWithOptions(key, message, decodeHeader(name), options) == nil
+		key, _ = hex.DecodeString(header.Get(KeyHeader))
 	}
 	connectionMessage := formatConnectionMessage(challenge, gatewayAddress)
 	switch {
-	case hasSignature(ConnectionSignatureHeader, connectionMessage, connectionSignatureOptions):
+	case hasSignature(header, key, ConnectionSignatureHeader, connectionMessage, connectionSignatureOptions):
 		return GatewayIdentity{key, false}, nil
 	case (i.IsForwarded || len(i.GatewayKey) == 0) &&
-		hasSignature(ForwardedSignatureHeader, []byte(challenge), forwardedSignatureOptions):
+		hasSignature(header, key, ForwardedSignatureHeader, []byte(challenge), forwardedSignatureOptions):
 		return GatewayIdentity{key, true}, nil
-	case hasSignature(SignatureHeader, []byte(challenge), &ed25519.Options{}):
+	case hasSignature(header, key, SignatureHeader, []byte(challenge), &ed25519.Options{}):
 		return GatewayIdentity{key, i.IsForwarded}, nil
 	case len(i.GatewayKey) == 0:
 		return GatewayIdentity{}, nil

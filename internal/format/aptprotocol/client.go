@@ -1,16 +1,22 @@
 package aptprotocol
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 
 	"pkgswarm/internal/aptconfig"
 )
+
+// HashParameter of [OverridesPath] names an archive path for [Overrides.FileHashes].
+const HashParameter = "hash-of"
 
 // MaxOverridesSize limits the encoded [Overrides], in bytes.
 const MaxOverridesSize = 16 << 20
@@ -60,36 +66,56 @@ func (g Gateway) VerifyChallenge(
 
 // CheckHealth returns an error unless the peer answers its health check.
 func (g Gateway) CheckHealth(ctx context.Context) error {
-	_, err := g.readResource(ctx, "/-/healthz", func(io.Reader) error { return nil })
+	_, err := g.sendRequest(ctx, http.MethodGet, "/-/healthz", checkStatus)
 	return err
+}
+
+func checkStatus(response *http.Response) error {
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("status %d %s", response.StatusCode, http.StatusText(response.StatusCode))
+	}
+	return nil
 }
 
 // FetchOverrides returns the peer's overrides, with the identity that their response has proved.
 func (g Gateway) FetchOverrides(ctx context.Context, confirmation Confirmation) (Overrides, error) {
-	target := OverridesPath
-	if confirmation != NoConfirmation {
-		target += "?" + ConfirmParameter + "=" + string(confirmation)
+	if confirmation == NoConfirmation {
+		return g.fetchOverrides(ctx, OverridesPath)
+	}
+	return g.fetchOverrides(ctx, OverridesPath+"?"+ConfirmParameter+"="+string(confirmation))
+}
+
+// MayBeRelayed reports whether content, which has no other proof, may come from a relay instead of the peer's file at
+// archivePath. That is possible only behind a port forwarder. A peer of release 0.3.0 cannot rule it out.
+func (g Gateway) MayBeRelayed(ctx context.Context, archivePath string, content []byte) bool {
+	if g.readCopy == nil || !g.readCopy().IsForwarded {
+		return false
+	}
+	overrides, err := g.fetchOverrides(ctx, OverridesPath+"?"+url.Values{HashParameter: {archivePath}}.Encode())
+	return err != nil || overrides.FileHashes[archivePath] != sha256.Sum256(content)
+}
+
+func (g Gateway) fetchOverrides(ctx context.Context, target string) (Overrides, error) {
+	var answer *http.Response
+	var content []byte
+	identity, err := g.sendRequest(ctx, http.MethodGet, target, func(response *http.Response) (err error) {
+		if answer, err = response, checkStatus(response); err == nil {
+			content, err = io.ReadAll(io.LimitReader(response.Body, MaxOverridesSize))
+		}
+		return err
+	})
+	if err == nil {
+		err = identity.verifyContent(answer.Header, answer.Request.Header.Get(ChallengeHeader), content)
 	}
 	var overrides Overrides
-	identity, err := g.readResource(ctx, target, func(body io.Reader) error {
-		return json.NewDecoder(io.LimitReader(body, MaxOverridesSize)).Decode(&overrides)
-	})
+	if err == nil {
+		err = json.NewDecoder(bytes.NewReader(content)).Decode(&overrides)
+	}
 	if err != nil {
 		return Overrides{}, err
 	}
 	overrides.GatewayIdentity = identity
 	return overrides, nil
-}
-
-func (g Gateway) readResource(
-	ctx context.Context, target string, readBody func(io.Reader) error,
-) (GatewayIdentity, error) {
-	return g.sendRequest(ctx, http.MethodGet, target, func(response *http.Response) error {
-		if response.StatusCode != http.StatusOK {
-			return fmt.Errorf("status %d %s", response.StatusCode, http.StatusText(response.StatusCode))
-		}
-		return readBody(response.Body)
-	})
 }
 
 // sendRequest calls readResponse only for a response of the peer.

@@ -34,6 +34,8 @@ type Overrides struct {
 	IsOnHold      bool `json:"on_hold,omitempty"`
 	// IsHoldUnknown is set instead if the saved overrides are unreadable and may record a hold.
 	IsHoldUnknown bool `json:"-"`
+	// FileHashes answers [HashParameter]. It is never saved.
+	FileHashes map[string]index.Hash `json:"file_hashes,omitempty"`
 	// HeldReleases has the release files of HeldGeneration that the peer has read so far.
 	HeldReleases   []debian.ReleaseIdentity `json:"held_releases,omitempty"`
 	HeldGeneration uint64                   `json:"held_generation,omitempty"`

@@ -19,6 +19,8 @@ type ReleaseIdentity struct {
 	Codename string `json:"codename,omitempty"`
 	// SignerIDs has the key ID of each inline signature. It is empty if the signers are unknown, as for a Release file.
 	SignerIDs []string `json:"signer_ids,omitempty"`
+	// HasDetachedSignature is set for a held Release file beside a Release.gpg file.
+	HasDetachedSignature bool `json:"has_detached_signature,omitempty"`
 	// Date is zero if the field is absent or malformed.
 	Date time.Time `json:"date,omitzero"`
 	// TextHash is the hexadecimal SHA-256 hash of the text without its signature.

@@ -58,6 +58,9 @@ type Roster struct {
 	StrictSpeedFloor bool `toml:"strict-speed-floor,omitempty"`
 	// WithdrawalReasons holds the publisher's reason for those withdrawn hashes that have one.
 	WithdrawalReasons map[Hash]string `toml:"withdrawal-reasons,omitempty"`
+	// LastExpiredGeneration is zero until a withdrawal expires. The origin then retained no file that this generation
+	// or an earlier one has retired.
+	LastExpiredGeneration uint64 `toml:"-" json:"-"`
 	// EncryptedArchivePath is readable only with the signing key that stored it. It may be empty.
 	EncryptedArchivePath string `toml:"-" json:"-"`
 	// Rotation is zero except in the unreleased first roster of a new key.

@@ -70,8 +70,9 @@ func (r Roster) encodeExtension() []Hash {
 
 func (r Roster) encodeExtensionFields() []Hash {
 	// Each group of optional fields is written if it or a later one has a value.
+	hasSpeedFloor := r.StrictSpeedFloor || r.LastExpiredGeneration != 0
 	hasRecoveryFields := r.MinCountersignedSerial != 0 || len(r.changeTimes.seen) > 0 || r.confirmation != nil ||
-		r.StrictSpeedFloor
+		hasSpeedFloor
 	hasReplicas := len(r.Replicas) > 0 || hasRecoveryFields
 	hasRemovalOffset := r.changeTimes.removalOffset != 0 || hasReplicas
 	hasOriginFields := r.Rotation != (Rotation{}) || r.EncryptedArchivePath != "" || hasRemovalOffset
@@ -116,8 +117,11 @@ func (r Roster) encodeExtensionFields() []Hash {
 		content.writeTimeRanges(r.changeTimes.seen)
 		content.writeConfirmation(r.confirmation, r.Withdrawn)
 	}
-	if r.StrictSpeedFloor {
+	if hasSpeedFloor {
 		content.writeBool(r.StrictSpeedFloor)
+	}
+	if r.LastExpiredGeneration != 0 {
+		content.writeUint(r.LastExpiredGeneration)
 	}
 
 	var framed encoder
@@ -176,9 +180,12 @@ func (r *Roster) extractExtension() error {
 		r.changeTimes.seen = content.readTimeRanges()
 		r.confirmation = content.readConfirmation(r.Withdrawn)
 	}
-	// Any bytes after this group are fields of a later release.
 	if len(content.data) > 0 {
 		r.StrictSpeedFloor = content.readBool("strict speed floor flag")
+	}
+	// Any bytes after this group are fields of a later release.
+	if len(content.data) > 0 {
+		r.LastExpiredGeneration = content.readCounter("last expired generation")
 	}
 
 	// An origin that does not know the extension leaves the keys of what it removes. They are dropped here.

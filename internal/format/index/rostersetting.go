@@ -7,7 +7,7 @@ import (
 )
 
 // settingKey identifies the origin URL, the rollout percentage, the speed floor, the voters, the replicas,
-// or one non-voting tracker, mirror or withdrawal.
+// the last expiry, or one non-voting tracker, mirror or withdrawal.
 type settingKey uint64
 
 func deriveSettingKey(name string) settingKey {
@@ -67,6 +67,7 @@ type (
 	originSetting     string
 	rolloutSetting    int
 	speedFloorSetting bool
+	expirySetting     uint64
 	// votersSetting ends with zero values.
 	votersSetting [MaxTrackerCount]Tracker
 	// replicasSetting ends with zero values.
@@ -89,6 +90,10 @@ func (r Roster) listSettings() map[settingKey]any {
 	settings := map[settingKey]any{
 		originKey: originSetting(r.OriginURL), rolloutKey: rolloutSetting(r.RolloutPercent), votersKey: voters,
 		replicasKey: replicas, speedFloorKey: speedFloorSetting(r.StrictSpeedFloor),
+	}
+	// A roster without the value, as release 0.3.0 signs it, does not remove it in a merge.
+	if r.LastExpiredGeneration != 0 {
+		settings[ExpirySetting.key] = expirySetting(r.LastExpiredGeneration)
 	}
 	for _, tracker := range r.Trackers {
 		if !tracker.Voting {
@@ -113,6 +118,8 @@ func (r *Roster) replaceSetting(previous, next any) {
 		r.RolloutPercent = int(next)
 	case speedFloorSetting:
 		r.StrictSpeedFloor = bool(next)
+	case expirySetting:
+		r.LastExpiredGeneration = uint64(next)
 	case votersSetting:
 		r.SetVoters(slices.DeleteFunc(next[:], func(tracker Tracker) bool { return !tracker.Voting }))
 	case replicasSetting:

@@ -18,12 +18,20 @@ func (r Roster) EncodeWithdrawn() []byte {
 	return lines
 }
 
-// ExpirySetting has no value. Its change time is that of the last expiry of a withdrawal.
+// ExpirySetting names [Roster.LastExpiredGeneration]. Its change time is that of the last expiry of a withdrawal.
 var ExpirySetting = Setting{deriveSettingKey("expiry")}
 
-// LastExpiryTime returns a time after which no withdrawal has expired.
-func (r Roster) LastExpiryTime() time.Time {
-	return time.UnixMilli(int64(r.changeTimes.lookup(ExpirySetting.key)))
+// Expiry describes the last expiry of a withdrawal.
+type Expiry struct {
+	// Time is one after which no withdrawal has expired.
+	Time time.Time `json:"time"`
+	// LastExpiredGeneration is that of the roster.
+	LastExpiredGeneration uint64 `json:"last_expired_generation"`
+}
+
+// LastExpiry returns what a node that has missed a withdrawal and its expiry can know of them.
+func (r Roster) LastExpiry() Expiry {
+	return Expiry{time.UnixMilli(int64(r.changeTimes.lookup(ExpirySetting.key))), r.LastExpiredGeneration}
 }
 
 // MayHaveExpired reports whether the withdrawal of contentHash, which r lacks, may have ended by an expiry.

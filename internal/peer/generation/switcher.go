@@ -180,7 +180,8 @@ func (s *Switcher) Newest() catalog.Reader {
 // IsPending reports whether a switch is running or due.
 func (s *Switcher) IsPending() bool {
 	target := s.selectTarget(s.config.States.State())
-	return target.Generation > 0 && s.config.Catalog.NeedsCatchUp(target, s.usesSection)
+	return target.Generation > 0 &&
+		(s.config.Catalog.NeedsCatchUp(target, s.usesSection) || s.config.Catalog.HasUnappliedExpiry())
 }
 
 // LastError returns the error of the last attempt while a switch is pending.

@@ -11,7 +11,15 @@ func (s *Source) Confirmation() *confirmation.Shared { return s.confirmation }
 
 // confirmWithdrawals is like [Source.Confirm], but a slow mirror does not delay the origin's answer.
 func (s *Source) confirmWithdrawals(ctx context.Context) bool {
-	return s.queryState(ctx, true) != unconfirmed
+	result := s.queryState(ctx, true)
+	s.areWithdrawalsCurrent.Store(result == confirmedByAuthority)
+	return result != unconfirmed
+}
+
+// ConfirmWithdrawalsByAuthority waits for the shared query, and reports whether a tracker or the origin has answered
+// it. A withdrawal does not change the head, so a mirror or a replica that has the head may lack it.
+func (s *Source) ConfirmWithdrawalsByAuthority(ctx context.Context) bool {
+	return s.confirmation.StartQuery().Wait(ctx) && s.areWithdrawalsCurrent.Load()
 }
 
 // ConfirmByAuthority reports whether a tracker or the origin answers a request that was sent during the call, with

@@ -54,6 +54,8 @@ type Config struct {
 type Source struct {
 	config       Config
 	confirmation *confirmation.Shared
+	// areWithdrawalsCurrent is set if a tracker or the origin has answered the last query of confirmation.
+	areWithdrawalsCurrent atomic.Bool
 	// changes is notified when the signed state or any field below changes.
 	changes notify.Broadcast
 

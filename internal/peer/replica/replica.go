@@ -8,12 +8,14 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/peer/generation"
@@ -75,6 +77,7 @@ func New(config Config) *Replica {
 	})
 	r.exchange = exchange.New(exchange.Config{
 		ID: config.Identity.ID(), Store: config.Store, Logger: config.Logger, IsOrigin: true, Gossip: config.Gossip,
+		IsRefused: r.mayBeWithdrawn,
 	})
 	r.server = contentserver.New(contentserver.Config{
 		Store: config.Store, Logger: config.Logger, MaxTransfers: contentserver.DefaultMaxTransfers,
@@ -87,7 +90,8 @@ func New(config Config) *Replica {
 		HasState:       func() bool { return r.config.States.State() != nil },
 		MayLackEntries: r.mayLackEntries, ReportMissing: r.receiver.ReportMissing, IsKnownHash: r.isKnownHash,
 		ConfirmWithdrawals: r.confirmWithdrawals, ConfirmGeneration: config.Heads.ConfirmByAuthority,
-		IsWithdrawn: func(contentHash index.Hash) bool { return config.States.Roster().IsWithdrawn(contentHash) },
+		MayBeWithdrawn: r.mayBeWithdrawn,
+		IsWithdrawn:    func(contentHash index.Hash) bool { return config.States.Roster().IsWithdrawn(contentHash) },
 	})
 	return r
 }
@@ -181,7 +185,28 @@ func (r *Replica) readState() *index.SignedState {
 
 func (r *Replica) confirmWithdrawals(ctx context.Context) {
 	r.config.Heads.WaitForFirstAnswer(ctx)
-	r.config.Heads.Confirmation().Confirm(ctx)
+	r.config.Heads.Confirmation().StartQuery().Wait(ctx)
+}
+
+// mayBeWithdrawn reports whether blob may be a file whose withdrawal has expired, or the late delta of a withdrawn one.
+func (r *Replica) mayBeWithdrawn(blob index.Blob) bool {
+	roster, newest := r.config.States.Roster(), r.config.Switcher.Newest()
+	// An origin on an empty disk cannot name the late deltas of its predecessor, but it ends their pins.
+	if blob.Key == index.DeriveLateKey(blob.SHA256) && !r.config.Pins.IsPinned(blob.SHA256) &&
+		!newest.IsReferenced(blob.SHA256) && slices.ContainsFunc(roster.Withdrawn, r.hasPendingDelta) {
+		return true
+	}
+	return newest.MayHaveExpired(blob, roster.LastExpiry(), r.config.Catalog.HasUnappliedExpiry())
+}
+
+// hasPendingDelta reports whether a live or retained entry may announce a late delta of target.
+func (r *Replica) hasPendingDelta(target index.Hash) bool {
+	for record, err := range r.config.Catalog.Records(deltapath.FormatTargetPrefix(target)) {
+		if err != nil || deltapath.IsPending(record.Entry) {
+			return true
+		}
+	}
+	return false
 }
 
 // lookupPath finds a mutable path in the current generation. It finds an immutable one in the incoming generation too,
@@ -225,7 +250,8 @@ func (r *Replica) isRecovering() bool {
 
 // mayLackEntries reports whether the catalog may lack a retained entry, or the replica may have missed a generation.
 func (r *Replica) mayLackEntries() bool {
-	return r.config.Catalog.LacksRetired() || r.config.Heads.IsTrackerUnreliable()
+	return r.config.Catalog.LacksRetired() || r.config.Catalog.HasUnappliedExpiry() ||
+		r.config.Heads.IsTrackerUnreliable()
 }
 
 func (r *Replica) isKnownHash(contentHash index.Hash) bool {

@@ -50,7 +50,7 @@ type BuildRequest struct {
 func (c *Catalog) Build(ctx context.Context, request BuildRequest) (*Incoming, error) {
 	return c.stageIncoming(ctx, func() (*revision, error) {
 		builder := &builder{BuildRequest: request, base: c.current.Load(), temporaryPath: c.path + ".object"}
-		builder.skipsExpiry = request.LostParent != nil && c.followsExpiry(builder.base.head, *request.LostParent)
+		builder.expiry = c.readExpiry()
 		return builder.stageGeneration(ctx)
 	})
 }
@@ -65,9 +65,19 @@ type builder struct {
 	BuildRequest
 	base          *revision
 	temporaryPath string
-	// skipsExpiry is set if a withdrawal may have expired in the generations up to LostParent. Any entry of base may
-	// be its file, so none stays as a retired one.
-	skipsExpiry bool
+	expiry        index.Expiry
+}
+
+// skipsExpiry reports whether a withdrawal has expired in generations that base lacks. Any entry of base may be its
+// file, so none stays as a retired one.
+func (b *builder) skipsExpiry() bool {
+	if !b.base.precedesExpiry(b.expiry) {
+		return false
+	}
+	if b.expiry.LastExpiredGeneration == 0 { // Release 0.3.0 has signed only its time.
+		return b.LostParent != nil && b.LostParent.Generation > b.base.head.Generation
+	}
+	return b.base.head.Generation < b.expiry.LastExpiredGeneration
 }
 
 func (b *builder) stageGeneration(ctx context.Context) (*revision, error) {
@@ -90,7 +100,8 @@ func (b *builder) stageGeneration(ctx context.Context) (*revision, error) {
 	if b.LostParent != nil {
 		next.HistoryStart = HistoryStart{Generation: head.Generation, NextPieceNumber: head.NextPieceNumber}
 	}
-	if b.skipsExpiry {
+	next.Expiry = b.expiry
+	if b.skipsExpiry() {
 		stager.revokeRetired()
 	}
 	for _, name := range slices.Sorted(maps.Keys(changesBySection)) {
@@ -129,7 +140,7 @@ func (b *builder) stageGeneration(ctx context.Context) (*revision, error) {
 func (b *builder) keepRetiredRecords(
 	ctx context.Context, stager *stager, changesBySection map[string][]changeReference,
 ) (lastBuiltRowID uint64, err error) {
-	if b.skipsExpiry {
+	if b.skipsExpiry() {
 		err = stager.flushChanges(ctx, 0)
 		return stager.next.LastRowID, err
 	}

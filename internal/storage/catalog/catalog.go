@@ -12,8 +12,8 @@ package catalog
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/boltfile"
 )
 
@@ -24,10 +24,10 @@ var ErrCorrupt = boltfile.ErrDamaged
 type Catalog struct {
 	// Reader queries the generation that is current at the time of each call.
 	Reader
-	// ReadExpiryTime, unless nil, returns [index.Roster.LastExpiryTime]. A content server sets it before it calls
-	// CatchUp. The first generation after an expiry then keeps only the retired entries that the publisher lists,
-	// because any other may be the withdrawn file.
-	ReadExpiryTime func() time.Time
+	// ReadExpiry, unless nil, returns [index.Roster.LastExpiry]. A node that serves retired files to others sets it
+	// before it calls CatchUp. The first call after an expiry then keeps only the retired entries that the publisher
+	// lists and retains, because any other may be the withdrawn file.
+	ReadExpiry func() index.Expiry
 
 	path    string
 	current atomic.Pointer[revision]

@@ -79,7 +79,8 @@ func (c *Catalog) stageHead(
 	}()
 	// A stolen key may have signed the entries of an earlier epoch, so no delta is applied to them.
 	isTrusted := index.ComputeEpoch(base.head.Generation) == index.ComputeEpoch(head.Generation)
-	revokesRetired := base.precedesEpochOf(head) || c.followsExpiry(base.head, head)
+	expiry := c.readExpiry()
+	revokesRetired := base.precedesEpochOf(head) || base.precedesExpiry(expiry)
 	group, fetchContext := errgroup.WithContext(ctx)
 	for _, section := range filter.selectSections(head) {
 		update := &sectionUpdate{section: section, fetch: fetch}
@@ -102,6 +103,9 @@ func (c *Catalog) stageHead(
 	if err != nil {
 		return nil, err
 	}
+	if !expiry.Time.IsZero() {
+		stager.next.Expiry = expiry
+	}
 	if revokesRetired {
 		stager.revokeRetired()
 	}
@@ -122,11 +126,6 @@ func (c *Catalog) stageHead(
 		}
 	}
 	return stager.next, stager.finishRevision(ctx)
-}
-
-func (c *Catalog) followsExpiry(current, next index.Head) bool {
-	return c.ReadExpiryTime != nil && current.Generation > 0 && next.Generation > current.Generation &&
-		c.ReadExpiryTime().After(current.Time)
 }
 
 // sectionUpdate holds the objects that bring one section up to date: a snapshot,

@@ -20,7 +20,7 @@ type Record struct {
 	// RetiredGeneration is the first generation that this catalog showed without the entry.
 	RetiredGeneration uint64
 	// Revoked is set if the entry was retired before or by the start of the current epoch, so that a stolen key may
-	// have signed it, or by an expiry of [Catalog.ReadExpiryTime].
+	// have signed it, or by an expiry of [Catalog.ReadExpiry].
 	// It keeps its content referenced, but no query by path returns it.
 	Revoked bool
 	rowID   uint64

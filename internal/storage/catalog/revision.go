@@ -38,6 +38,8 @@ type revisionRecord struct {
 	// SupersededRetiredLists were not yet applied when [Catalog.Build] replaced their head.
 	SupersededRetiredLists []retiredList `json:"superseded_retired_lists,omitempty"`
 	EpochStart             epochStart    `json:"epoch_start,omitzero"`
+	// Expiry is the last one that the catalog has applied.
+	Expiry index.Expiry `json:"expiry,omitzero"`
 }
 
 // HistoryStart describes the first generation that a catalog showed. The catalog does not know
@@ -65,9 +67,11 @@ func (r *revision) resolveRow(stored row) Record {
 	if stored.retiredRevision == 0 || stored.retiredRevision > r.Number {
 		return Record{Entry: stored.entry, rowID: stored.id}
 	}
+	// The retired list of a section that has not changed still has the entries whose retention has ended.
+	isExpired := stored.retiredGeneration <= r.Expiry.LastExpiredGeneration
 	return Record{
 		Entry: stored.entry, Retired: true, RetiredGeneration: stored.retiredGeneration,
-		Revoked: r.EpochStart.revokesRow(stored), rowID: stored.id,
+		Revoked: isExpired || r.EpochStart.revokesRow(stored), rowID: stored.id,
 	}
 }
 

@@ -43,7 +43,7 @@ func newStager(ctx context.Context, base *revision, head index.Head) (*stager, e
 	}
 	record := revisionRecord{
 		Number: base.Number + 1, LastRowID: base.LastRowID, HistoryStart: base.HistoryStart,
-		SupersededRetiredLists: base.SupersededRetiredLists, EpochStart: base.EpochStart,
+		SupersededRetiredLists: base.SupersededRetiredLists, EpochStart: base.EpochStart, Expiry: base.Expiry,
 	}
 	if base.head.Generation == 0 {
 		record.HistoryStart = HistoryStart{

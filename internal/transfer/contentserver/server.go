@@ -52,6 +52,8 @@ type Config struct {
 	ConfirmWithdrawals func(context.Context)
 	// IsWithdrawn reports whether the content must not leave the node, even if Store still has it.
 	IsWithdrawn func(index.Hash) bool
+	// MayBeWithdrawn reports whether stored content may be that of a withdrawal whose hash the node cannot know.
+	MayBeWithdrawn func(index.Blob) bool
 	// ConfirmGeneration reports whether another node confirms that ReadState has the newest generation.
 	ConfirmGeneration func(context.Context) bool
 	// IsKnownHash reports whether the catalog or a withdrawal names the content.
@@ -175,6 +177,8 @@ func (s *Server) serveFile(writer http.ResponseWriter, request *http.Request, re
 	}
 	if s.config.IsWithdrawn(contentHash) {
 		writer.WriteHeader(http.StatusNotFound)
+	} else if blob, found := s.config.Store.LookupHash(contentHash); found && s.config.MayBeWithdrawn(blob) {
+		sendAbsence(mayLackEntries())
 	} else if file, found := s.config.Store.AcquireHash(contentHash); found {
 		defer file.Release()
 		s.sendContent(writer, request, modTime, file.NewReader())

@@ -77,6 +77,8 @@ type Config struct {
 	LimitsOriginSession bool
 	// ResolveKey looks up a blob that a neighbor asks this node to relay.
 	ResolveKey func(index.BlobKey) (index.Location, bool)
+	// IsRefused, if not nil, selects the stored blobs that no neighbor gets. It may read the disk.
+	IsRefused func(index.Blob) bool
 	// OnMissing, if not nil, is told of a blob that a neighbor needs and the store lacks. It must not block.
 	OnMissing func(index.BlobKey)
 	// OnContact, if not nil, is told of each neighbor that accepts connections. It must not block.

@@ -35,7 +35,8 @@ func (e *Exchange) lookUpSubscriptions(message *sessionpb.Message) *storeLookup 
 	}
 	lookup := &storeLookup{startedAt: time.Now(), blobs: make(map[index.BlobKey]index.Blob)}
 	for key := range discovery.DecodeKeys(message.SubscribedKeys[:min(len(message.SubscribedKeys), maxLookupCount)]) {
-		if blob, isComplete := e.config.Store.LookupComplete(key); isComplete {
+		blob, isComplete := e.config.Store.LookupComplete(key)
+		if isComplete && (e.config.IsRefused == nil || !e.config.IsRefused(blob)) {
 			lookup.blobs[key] = blob
 		}
 	}

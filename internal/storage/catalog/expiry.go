@@ -1,0 +1,41 @@
+package catalog
+
+import "pkgswarm/internal/format/index"
+
+// A node that has missed a withdrawal and its expiry cannot learn the file's hash. It knows only that the origin
+// did not retain that file. See journal/expiry-at-content-servers.md.
+
+func (c *Catalog) readExpiry() index.Expiry {
+	if c.ReadExpiry == nil {
+		return index.Expiry{}
+	}
+	return c.ReadExpiry()
+}
+
+// precedesExpiry reports whether r may have an entry whose withdrawal has ended with expiry.
+func (r *revision) precedesExpiry(expiry index.Expiry) bool {
+	return r.head.Generation > 0 && expiry.Time.After(r.head.Time) && !expiry.Time.Equal(r.Expiry.Time)
+}
+
+// HasUnappliedExpiry reports whether [Catalog.CatchUp], even to the current head, would revoke the retired entries
+// that the publisher does not retain.
+func (c *Catalog) HasUnappliedExpiry() bool { return c.current.Load().precedesExpiry(c.readExpiry()) }
+
+// MayHaveExpired reports whether the stored blob may be a file whose withdrawal has ended with expiry or an earlier
+// one. isUnapplied is set if the catalog may have retired entries that the origin lacked at that time.
+func (r Reader) MayHaveExpired(blob index.Blob, expiry index.Expiry, isUnapplied bool) bool {
+	if expiry.LastExpiredGeneration == 0 || !blob.Key.IsNumbered() {
+		return false
+	}
+	head := r.loadRevision().head
+	if head.Generation < expiry.LastExpiredGeneration {
+		return true // Even a live entry may be that file.
+	}
+	// A blob without a key may be an index object, or a copy for the next generation.
+	if uint64(blob.Key) >= head.NextPieceNumber || blob.Key == 0 && !r.IsReferenced(blob.SHA256) {
+		return false
+	}
+	return !r.hasReference(blob.SHA256, func(record Record) bool {
+		return !record.Retired || !isUnapplied && !record.Revoked
+	})
+}
