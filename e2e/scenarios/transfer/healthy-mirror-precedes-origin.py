@@ -11,8 +11,6 @@ Expected: the mirror sends at least half of the package. The control has a round
 """
 # variants: --long-round-trip
 # slow
-# intermittent-failure: origin bytes while the mirror had the package: expected at most
-# intermittent-failure --long-round-trip: origin bytes while the mirror had the package: expected at most
 
 from lib import IS_CONTROL
 

@@ -89,7 +89,8 @@ func TestMassUpgradeLeavesHalfOfTheTrackersTokensToRequests(t *testing.T) {
 				lookupTime := time.Now()
 				f.FetchResults(demand.WithClient(t.Context(), 1, 0), []index.Entry{entry})
 				if actual := time.Since(lookupTime); actual > 2*roundTripTime {
-					t.Errorf("lookup at %v: expected at most %v, actual %v", lookupTime.Sub(startTime), 2*roundTripTime, actual)
+					t.Errorf("lookup at %v: expected at most %v, actual %v",
+						lookupTime.Sub(startTime), 2*roundTripTime, actual)
 				}
 			})
 			time.Sleep(2 * time.Millisecond)

@@ -104,18 +104,12 @@ func TestSmallStormKeepsServerBytesWithinTheirLimit(t *testing.T) {
 	expectServerExcess(t, runWithoutFailure(t, trace, Config{}), targets.MaxServerBytes, "late_wait")
 }
 
-// The clients reconnect before the holders, so the tracker reports a common file as rare.
-func TestTrackerRestartBesideFastMirrorsKeepsServerBytes(t *testing.T) {
+// Without a tracker, the few downloaders of a rare file do not find each other.
+func TestRareFilesKeepTheirServerBytesInATrackerOutage(t *testing.T) {
 	t.Parallel()
-	trace := generateInstalls(installConfig{
-		clientCount: 6, holderCount: 12, idleCount: 200, fileCount: 1, totalSize: 8e6, uplink: 20 * workload.Mbit,
-	})
-	maxBytes := 0.02 * float64(trace.ComputeDemand())
-	if actual := runWithoutFailure(t, trace, Config{}).ServerBytes; float64(actual) > maxBytes {
-		t.Errorf("control: expected at most %.0f server bytes, actual %d", maxBytes, actual)
-	}
-	restart := &TrackerRestart{Time: 500 * time.Millisecond, PeerCount: 67_000, MaxHandshakeDelay: time.Second}
-	expectServerExcess(t, runWithoutFailure(t, trace, Config{TrackerRestart: restart}), maxBytes, "rare_file")
+	ratio := measureRestartRatio(t, "fast-storm", 100, time.Minute, 1)
+	testcheck.ExpectKnownIssue(t, ratio <= maxRestartRatio,
+		"expected at most %v times the server bytes, actual %.2f", maxRestartRatio, ratio)
 }
 
 func TestStormOnVerySlowUplinksEndsInTimeWithoutFallback(t *testing.T) {

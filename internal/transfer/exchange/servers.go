@@ -3,6 +3,7 @@ package exchange
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/transfer/mirror"
@@ -17,11 +18,15 @@ func (e *Exchange) buildPoolRequest(d *download, request *scheduler.ServerReques
 		OnPiece: func(pieceIndex int) {
 			e.postEvent(func() { e.scheduler.HandleServerPiece(request, pieceIndex) })
 		},
+		OnLatency: func(latency time.Duration) {
+			e.postEvent(func() { e.scheduler.HandleServerLatency(request, latency) })
+		},
 		// A waiter that permits plain HTTP would reveal the file's name by its own download.
 		RequiresTLS: len(d.waiters) > 0 &&
 			!slices.ContainsFunc(d.waiters, func(w *waiter) bool { return !w.requiresTLS }),
 		UsesSpareCapacity: request.UsesSpareCapacity,
 		EndsAtFirstMiss:   request.EndsAtFirstMiss,
+		IgnoresStalls:     request.IgnoresStalls,
 		IsInterruptible:   true,
 		IgnoresMisses:     request.IsRetry || (request.UsesSpareCapacity && d.location.IsRetired),
 	}

@@ -57,9 +57,9 @@ func (p *Pool) countStallsAgainst(target *server, requiresTLS bool) (stallCount 
 func (s *server) hasStalled() bool { return time.Since(s.stalledAt) < bypassDuration }
 
 // isBypassed reports whether a content server replaces target. The caller holds p.mutex.
-func (p *Pool) isBypassed(target *server, requiresTLS bool) bool {
-	stallCount := p.countStallsAgainst(target, requiresTLS)
-	return stallCount >= bypassStallCount || (stallCount > 0 && target.hasStalled())
+func (p *Pool) isBypassed(target *server, request *Request) bool {
+	stallCount := p.countStallsAgainst(target, request.RequiresTLS)
+	return !request.IgnoresStalls && (stallCount >= bypassStallCount || (stallCount > 0 && target.hasStalled()))
 }
 
 // computeStallTimeout is short for a mirror that may hang like another one. The caller holds p.mutex.

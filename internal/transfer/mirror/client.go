@@ -135,6 +135,19 @@ func (c *client) newRequestContext(ctx context.Context) (context.Context, contex
 	}
 }
 
+// withLatencyTrace gives onLatency, unless that is nil, the latency of each of the sequential requests under ctx.
+func withLatencyTrace(ctx context.Context, onLatency func(time.Duration)) context.Context {
+	var sendTime atomic.Pointer[time.Time]
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		WroteRequest: func(httptrace.WroteRequestInfo) { sendTime.Store(new(time.Now())) },
+		GotFirstResponseByte: func() {
+			if sentAt := sendTime.Swap(nil); sentAt != nil && onLatency != nil {
+				onLatency(time.Since(*sentAt))
+			}
+		},
+	})
+}
+
 // response is a successful response. Reading it fails with errStalled once a stall
 // timeout was spent in Read without receiving progressTarget bytes.
 type response struct {

@@ -82,3 +82,15 @@ func TestNoFaultCostsATimeoutOnEachMirrorWhileTheOriginWorks(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestThatIgnoresStallsEndsTheBypassOfARecoveredMirror(t *testing.T) {
+	runInVirtualTime(t, Options{StallTimeout: testStallTimeout}, func(t *testing.T, f *fixture) {
+		f.startMirrors(f.startServer(f).url, f)
+		f.pool.recordStall(f.pool.listServers(Mirrors)[0])
+		blob := f.publishBlob(largeSize)
+		checkError(t, blob.fetchAll(Mirrors), ErrUnavailable)
+		request := Request{Location: blob.location, File: blob.file, PieceCount: 1, IgnoresStalls: true}
+		checkError(t, f.pool.FetchPieces(t.Context(), request), nil)
+		checkError(t, blob.fetchAll(Mirrors), nil)
+	})
+}

@@ -271,7 +271,7 @@ func (f *fetch) transferInWindow(ctx context.Context, target *server, hasAlterna
 		err = p.checkUsable(target, &f.Request)
 	}
 	p.updateServers(func() {
-		if p.isBypassed(target, f.RequiresTLS) {
+		if p.isBypassed(target, &f.Request) {
 			err = errBypassed
 		}
 	})

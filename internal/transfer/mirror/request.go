@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/store"
@@ -37,6 +38,8 @@ type Request struct {
 	// OnPiece, if not nil, is called on the caller's goroutine once for each piece of the range, in order, when
 	// that piece is stored, even if it was stored before. Pieces outside the range may be stored too, without a call.
 	OnPiece func(pieceIndex int)
+	// OnLatency, if not nil, receives the time from each request for content to its first byte, on any goroutine.
+	OnLatency func(time.Duration)
 
 	// RequiresTLS restricts the HTTP requests, redirects included, to https URLs.
 	RequiresTLS bool
@@ -48,6 +51,8 @@ type Request struct {
 	IsInterruptible bool
 	// IgnoresMisses includes the mirrors that have recently lacked another file, and records no miss.
 	IgnoresMisses bool
+	// IgnoresStalls includes the mirrors that a content server replaces after stalls.
+	IgnoresStalls bool
 	// EndsAtFirstMiss omits the probes of the other servers if the best one lacks the content.
 	EndsAtFirstMiss bool
 	// LastResort, if not nil, includes the mirrors whose release files do not show that they have the content.

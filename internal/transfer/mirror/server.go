@@ -122,7 +122,7 @@ func (p *Pool) checkUsable(target *server, request *Request) error {
 		return ErrBusy
 	case now.Before(target.retryTime):
 		return errBackoff
-	case p.isBypassed(target, request.RequiresTLS):
+	case p.isBypassed(target, request):
 		return errBypassed
 	}
 	return nil

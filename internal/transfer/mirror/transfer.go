@@ -142,7 +142,7 @@ func (t *transfer) openBody(ctx context.Context, path string, offset, endOffset 
 	if offset > 0 || endOffset < f.Location.Size {
 		request.header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, endOffset-1))
 	}
-	body, err := p.client.sendRequest(ctx, request)
+	body, err := p.client.sendRequest(withLatencyTrace(ctx, f.OnLatency), request)
 	if err != nil {
 		return nil, err
 	}

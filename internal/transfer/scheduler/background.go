@@ -68,7 +68,7 @@ type backgroundState struct {
 func (s *Scheduler) defersFallback(d *download) bool {
 	if !s.tracker.connected {
 		// No lease limits the fallbacks of a whole swarm. The first peer that falls back supplies its neighbors.
-		delay := min(time.Duration(s.tracker.swarmSize)*outageDelayPerPeer, maxRetryWait)
+		delay := min(time.Duration(s.estimateSwarmSize())*outageDelayPerPeer, maxRetryWait)
 		return s.isBackground(d) && d.background.overdueTime < scaleDuration(delay, (1+math.Sqrt(d.servers.jitter))/2)
 	}
 	return s.isBackground(d) && d.request.countConnectableSources() > 0 &&

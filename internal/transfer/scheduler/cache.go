@@ -51,7 +51,7 @@ func (s *Scheduler) mayBeCached(d *download) bool {
 func (s *Scheduler) detectPopularFile() {
 	s.spare.hasPopularFile = s.spare.hasPopularFile || slices.ContainsFunc(s.downloads.values, func(d *download) bool {
 		mayBeCached := s.mayBeCached(d) && d.request.holderCount <= maxCachedHolderCount &&
-			d.countOtherDownloaders() < minRelayFanOut
+			d.countOtherDownloaders() < minRelayFanOut && !d.request.isCommonInSample
 		return d.hasClient() && !d.isIndex && d.isCommon() && !mayBeCached
 	})
 }

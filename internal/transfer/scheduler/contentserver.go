@@ -12,6 +12,7 @@ import (
 
 // All nodes rank the content servers alike for one blob, so one server sends its first copy,
 // and the blobs spread over all servers. A download moves on only if its server fails or lacks the blob.
+// In the fallback, every downloader takes a copy of its own, so each ranks the servers differently.
 
 const (
 	// connectFailoverTime is the time without an open session after which downloads move to another content server.
@@ -36,10 +37,10 @@ type contentServer struct {
 	dialedAt, retryAt, avoidedUntil time.Duration
 }
 
-// computeRank orders the content servers for the blob with key, by rendezvous hashing.
-func (c *contentServer) computeRank(key index.BlobKey) uint64 {
+// computeRank orders the content servers for subject, by rendezvous hashing.
+func (c *contentServer) computeRank(subject uint64) uint64 {
 	var generator rand.PCG
-	generator.Seed(uint64(c.id), uint64(key))
+	generator.Seed(uint64(c.id), subject)
 	return generator.Uint64()
 }
 
@@ -151,11 +152,17 @@ func (s *Scheduler) assignContentServer(d *download) {
 		}
 		return avoidanceTime
 	}
+	startsSpreading := !f.isSpread && d.level == fallbackLevel && (d.request.holderCount > 0 || !d.isOnlyDownloader())
+	subject := uint64(d.Key)
+	if f.isSpread = f.isSpread || startsSpreading; f.isSpread {
+		subject ^= uint64(s.ID)
+	}
 	best := slices.MinFunc(s.contentServers, func(left, right *contentServer) int {
 		return cmp.Or(cmp.Compare(computePenalty(left), computePenalty(right)),
-			cmp.Compare(left.computeRank(d.Key), right.computeRank(d.Key)))
+			cmp.Compare(left.computeRank(subject), right.computeRank(subject)))
 	})
-	if previous != nil && !previous.isRemoved && computePenalty(previous) <= computePenalty(best) {
+	keepsServer := previous != nil && !previous.isRemoved && computePenalty(previous) <= computePenalty(best)
+	if previous == best || (keepsServer && !startsSpreading) {
 		return
 	}
 	s.leaveContentServer(d)

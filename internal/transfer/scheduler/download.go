@@ -311,6 +311,7 @@ func (s *Scheduler) maintainDownloads() {
 			continue
 		}
 		s.expireIndexMirrorDelay(d)
+		s.sampleHolders(d)
 		s.maintainBackground(d)
 		d.level = s.computeLevel(d)
 		s.reportStarvation(d)

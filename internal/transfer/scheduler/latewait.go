@@ -150,7 +150,7 @@ func (s *Scheduler) estimateDownlinkRate() float64 {
 func (s *Scheduler) compareRareAndCommonBytes() {
 	var rareBytes int64
 	for _, d := range s.downloads.values {
-		if d.hasClient() && (d.request.answered || !s.tracker.connected) && !d.isCommon() {
+		if d.hasClient() && (d.request.answered || !s.hasResponsiveTracker()) && !d.isCommon() {
 			rareBytes += d.countNetworkBytes()
 		}
 	}

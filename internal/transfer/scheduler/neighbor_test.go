@@ -55,10 +55,11 @@ func TestUploaderClosesTheSessionInTimeAlthoughAnAnswerOrAReceiptIsLate(t *testi
 			r.uploadLimit.nextSendTime = r.now + time.Hour
 		}
 		for elapsed := time.Duration(0); r.disconnectReason == nil; elapsed += time.Second {
-			if elapsed == test.answerDelay {
+			switch elapsed {
+			case test.answerDelay:
 				accepted := []*sessionpb.PieceList{{Key: uint64(storedBlob.Key), Indexes: []int32{0, 1}}}
 				r.receive(&sessionpb.Message{Answers: []*sessionpb.Answer{{Accepted: accepted}}})
-			} else if elapsed == test.receiptDelay {
+			case test.receiptDelay:
 				r.receive(&sessionpb.Message{ReceiptCount: 1})
 			}
 			r.prepareMessage(n)

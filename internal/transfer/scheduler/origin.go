@@ -59,6 +59,7 @@ func (s *Scheduler) allowsOriginSession(d *download) bool {
 }
 
 func (s *Scheduler) grantOriginAccess(d *download) {
+	d.servers.replacesMirrors = false
 	if !d.hasOriginAccess() && !d.isCaching() && s.allowsOriginSession(d) {
 		s.assignContentServer(d)
 	}
@@ -85,7 +86,8 @@ func (s *Scheduler) maintainOriginSession(d *download) {
 		s.subscribe(c.neighbor, d)
 	} else if c.neighbor != nil && hasChanged {
 		s.reportProgress(c.neighbor, d)
-	} else if c.neighbor == nil && !c.isConnecting && s.allowsOriginSession(d) && s.now >= c.retryAt {
+	} else if c.neighbor == nil && !c.isConnecting && s.allowsOriginSession(d) && s.now >= c.retryAt &&
+		!s.isInBackoff(d) {
 		c.isConnecting, c.dialedAt = true, s.now
 		s.Effects.ConnectContentServer(c.id)
 	}

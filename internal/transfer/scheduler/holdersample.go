@@ -1,0 +1,74 @@
+package scheduler
+
+import "time"
+
+// Without a tracker, and while the peers of restarted trackers reconnect, no count of holders is complete. Every file
+// would look rare, and the mirrors would send the whole storm. The neighbors then serve as a sample of the swarm.
+
+const (
+	// trackerSilenceTime is how long a client waits for a tracker's reply before it uses spare capacity without one.
+	trackerSilenceTime = 500 * time.Millisecond
+	// The load time extends that by at most maxStormSilenceTime, because the queues of a storm delay the reply.
+	maxStormSilenceTime = 1500 * time.Millisecond
+	// The counts are incomplete while the reported swarm has less than minRecoveredShare of its earlier size,
+	// for at most maxRecoveryTime.
+	minRecoveredShare = 0.75
+	maxRecoveryTime   = 2 * time.Minute
+	// In a swarm below minSampledSwarmSize, the neighbors are too large a part of it to be a sample.
+	minSampledSwarmSize = 32
+)
+
+// swarmRecovery describes a sudden fall of the swarm's reported size.
+type swarmRecovery struct {
+	earlierSize int
+	endsAt      time.Duration
+}
+
+// recordSwarmSize applies a tracker's report.
+func (s *Scheduler) recordSwarmSize(size int) {
+	r, earlierSize := &s.recovery, s.estimateSwarmSize()
+	if earlierSize < minSampledSwarmSize || float64(size) >= minRecoveredShare*float64(earlierSize) {
+		*r = swarmRecovery{}
+	} else if s.now >= r.endsAt {
+		*r = swarmRecovery{earlierSize, s.now + maxRecoveryTime}
+	}
+	s.tracker.swarmSize = size
+}
+
+// estimateSwarmSize includes the peers that have yet to reconnect.
+func (s *Scheduler) estimateSwarmSize() int {
+	if s.now < s.recovery.endsAt {
+		return s.recovery.earlierSize
+	}
+	return s.tracker.swarmSize
+}
+
+// hasResponsiveTracker is false without a tracker, and while a client's request has had no reply for too long.
+func (s *Scheduler) hasResponsiveTracker() bool {
+	t := &s.tracker
+	return t.connected && (t.silentAt == 0 || s.now < t.silentAt)
+}
+
+func (s *Scheduler) hasCompleteCounts() bool {
+	return s.hasResponsiveTracker() && s.now >= s.recovery.endsAt
+}
+
+// sampleHolders keeps d common, or makes it so if enough neighbors offer or fetch it. The neighbors that a tracker
+// has selected for d, from all of its holders, are no sample.
+func (s *Scheduler) sampleHolders(d *download) {
+	if s.hasCompleteCounts() {
+		return
+	}
+	estimate := 0
+	if swarmSize := s.estimateSwarmSize(); swarmSize >= minSampledSwarmSize && !d.request.wasCounted {
+		estimate = max(len(d.sources), d.peakSubscriberCount) * swarmSize / max(len(s.neighbors.values), 1)
+	}
+	d.request.isCommonInSample = d.isCommon() || estimate >= minCommonHolderCount
+}
+
+// awaitsSample reports whether the neighbors may still offer d, which would make it common.
+func (s *Scheduler) awaitsSample(d *download) bool {
+	return !s.hasCompleteCounts() && !d.isCommon() && !d.isIndex && !d.request.wasCounted &&
+		s.estimateSwarmSize() >= minSampledSwarmSize && len(s.neighbors.values) >= minCommonHolderCount &&
+		s.now-s.spare.startedAt < baseSlack
+}
