@@ -7,13 +7,9 @@ Expected: the mirror sends under 10% of the packages. The control has sharing = 
 With --slow-mirror the mirror has 100 Mbit/s. With --site the machines also have a site name.
 """
 # variants: --slow-mirror --site
-# intermittent-failure: percent of the packages from the mirror: expected under 10
-# intermittent-failure --slow-mirror: percent of the packages from the mirror: expected under 10
-# intermittent-failure --site: percent of the packages from the mirror: expected under 10
 # needs-idle-host
 from lib import IS_CONTROL
 
-import os
 import sys
 
 from lib.apt import AptRoot
@@ -21,35 +17,25 @@ from lib.archive import SignedArchive, SigningKey
 from lib.check import run_check, wait_until
 from lib.cluster import start_cluster
 from lib.mirror import Mirror
-from lib.namespace import create_namespace, run_script, spawn_peer_in_namespace
+from lib.namespace import run_script
 from lib.process import run_command
+from lib.subnet import SERVER_HOST, create_subnet, start_machine
 
-SERVER_HOST, PACKAGE_SIZE = "10.9.0.1", 500_000
+PACKAGE_SIZE = 500_000
 NAMES = [f"tool{index}" for index in range(40)]
-
-
-def start_machine(cluster, host_number, generation):
-    """Returns the process ID of a namespace on the bridge, and its peer."""
-    process_id = create_namespace()
-    run_script(os.getpid(), f"ip link add host{host_number} type veth peer name lan netns {process_id}; ip link set host{host_number} master office up")
-    run_script(process_id, f"ip address add 10.9.0.{host_number}/24 dev lan; ip link set lan up")
-    peer = spawn_peer_in_namespace(cluster, process_id, "--sharing", "internet" if IS_CONTROL else "lan", "--prefetch", "off",
-                                   "--port-mapping=false", "--dpkg-status", str(cluster.directory / "no-status"),
-                                   *(["--site", "office"] if "--site" in sys.argv else []))
-    peer.wait_for_generation(generation)
-    return process_id, peer
+PEER_FLAGS = ["--sharing", "internet" if IS_CONTROL else "lan", *(["--site", "office"] if "--site" in sys.argv else [])]
 
 
 def check_promise():
-    run_script(os.getpid(), f"ip link add office type bridge; ip address add {SERVER_HOST}/24 dev office; ip link set office up")
+    create_subnet()
     mirror = Mirror(host=SERVER_HOST)
     with start_cluster([mirror.url], host=SERVER_HOST) as cluster:
         key = SigningKey(cluster.directory)
         SignedArchive(cluster.archive_directory, key).write_suite([(name, "1", PACKAGE_SIZE) for name in NAMES])
         mirror.directory, generation = cluster.archive_directory, cluster.publish_archive()
         for host_number in 10, 11:
-            start_machine(cluster, host_number, generation)[1].run_command("get", *(f"pool/main/{name}_1_amd64.deb" for name in NAMES))
-        process_id, peer = start_machine(cluster, 12, generation)
+            start_machine(cluster, host_number, generation, *PEER_FLAGS)[1].run_command("get", *(f"pool/main/{name}_1_amd64.deb" for name in NAMES))
+        process_id, peer = start_machine(cluster, 12, generation, *PEER_FLAGS)
         apt = AptRoot(cluster.directory / "apt", f"deb [signed-by={key.keyring_path}] {mirror.url} stable main\n")
         run_command(cluster.binary_path, "apt", "enable", "--apt-root", apt.directory, "--archive-url", mirror.url, "--state-directory", peer.state_directory)
         apt_get = f"APT_CONFIG={apt.directory}/apt.conf apt-get"

@@ -116,7 +116,7 @@ func (s *Scheduler) isSpreading(d *download) bool {
 // takeLeasedPieces moves up to limit pieces from the lease to request, and reports whether there were any.
 func (s *Scheduler) takeLeasedPieces(d *download, limit int, request *ServerRequest) bool {
 	l := &d.lease
-	if !l.hasPieces() || !d.request.answered || s.isForwardingLimited(d) {
+	if !l.hasPieces() || !d.request.answered || s.isForwardingLimited(d) || s.expectsLocalHolder(d) {
 		return false
 	}
 	isSpreading := s.isSpreading(d)

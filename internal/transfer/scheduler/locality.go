@@ -219,13 +219,38 @@ func (s *Scheduler) expectsLocalHolder(d *download) bool {
 	case isLate && (!s.HasSite || d.locality.isFetcher):
 		return false
 	case d.request.answered && d.request.holderCount == 0 && !s.HasSiteCache && !s.followsLANLease(d):
-		// The tracker's count omits a holder that shares only on the LAN, as a cache may.
-		return false
+		// The tracker's count omits a holder that shares only on the LAN, as a cache and the neighbors of such a
+		// node may. These get one wait for the whole upgrade, so that a client without pipelining has none for each file.
+		return s.uploadLimit.LANOnly && s.awaitsLocalOffer(s.downlink.upgradeStartedAt)
 	}
-	// A neighbor offers a few blobs at a time, so the wait lasts while it delivers.
+	return s.awaitsLocalOffer(d.startedAt)
+}
+
+// awaitsLocalOffer reports whether a LAN neighbor may yet answer a subscription of subscribedAt.
+// A neighbor offers a few blobs at a time, so the wait lasts while it delivers.
+func (s *Scheduler) awaitsLocalOffer(subscribedAt time.Duration) bool {
 	return slices.ContainsFunc(s.neighbors.values, func(n *neighbor) bool {
-		return n.kind == LocalNeighbor && (len(n.inbound) > 0 || s.now-max(n.lastPieceAt, d.startedAt) < localOfferTime)
+		return n.kind == LocalNeighbor && (len(n.inbound) > 0 || s.now-max(n.lastPieceAt, subscribedAt) < localOfferTime)
 	})
+}
+
+// countUnlistedHolders returns the LAN neighbors that may hold d although the tracker cannot count them.
+func (s *Scheduler) countUnlistedHolders(d *download) (holderCount int) {
+	if !s.uploadLimit.LANOnly || d.locality.isFetcher {
+		return 0
+	}
+	for _, n := range s.neighbors.values {
+		if n.kind == LocalNeighbor && s.now-n.lastPieceAt < localStallTimeout {
+			holderCount++
+		}
+	}
+	return holderCount
+}
+
+// needsLocalHolders reports whether d asks for contacts although a LAN neighbor delivers it. Without a NAT or a site,
+// the tracker does not know which holders are on the LAN, and without multicast nothing else finds them.
+func (s *Scheduler) needsLocalHolders(d *download) bool {
+	return d.locality.holderAt != 0 && d.level >= extendedLevel && !s.HasSite
 }
 
 // awaitsSiteMembers reports whether sessions with members in other subnets, which mDNS cannot open, may be imminent.
