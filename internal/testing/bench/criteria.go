@@ -70,6 +70,9 @@ func (r *Report) requireTargets(targets workload.Targets) {
 			float64(lateness.LateCount), float64(lateness.MaxLateCount))
 		r.RequireAtMost("jobs above 2 x their bound + 5 s", float64(lateness.VeryLateCount), 0)
 	}
+	if r.trace.MeasuresStalls {
+		r.RequireAtMost("seconds of the longest stall", float64(r.findLongestStall()), workload.MaxStall.Seconds())
+	}
 	// With several publishes, prefetch also downloads versions that no upgrade needs.
 	if all := r.Groups[0].Traffic; !r.trace.HasPrefetch || len(r.trace.Publishes) == 1 {
 		all.NeededBytes += r.trace.EstimateIndexBytes()

@@ -169,6 +169,7 @@ type UpgradeResult struct {
 	FirstFile         Seconds      `json:"first_file_seconds"`
 	Wait              Seconds      `json:"wait_seconds"`
 	OwnBound          Seconds      `json:"own_bound_seconds"`
+	LongestStall      Seconds      `json:"longest_stall_seconds,omitempty"`
 	Error             string       `json:"error,omitempty"`
 	NotableFiles      []FileResult `json:"notable_files"`
 

@@ -231,7 +231,7 @@ func (r *run) runMachine(ctx, upgradeContext context.Context, machineIndex int, 
 		err := cmp.Or(joinError, r.sleepUntil(upgradeContext, upgrade.Start))
 		if err == nil {
 			timeoutContext, cancel := context.WithDeadline(upgradeContext, result.start.Add(r.options.Timeout))
-			err = r.system.runUpgrade(timeoutContext, upgrade, result)
+			err = r.runMeasuredUpgrade(timeoutContext, upgrade, result)
 			cancel()
 		}
 		result.recordEnd(err)

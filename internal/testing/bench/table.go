@@ -37,6 +37,9 @@ func (r *Report) FormatSummary() string {
 	if r.hasJobLimits() {
 		fmt.Fprintf(&text, " %v", r.targets.ComputeJobLateness(r.listWaits()))
 	}
+	if r.trace.MeasuresStalls {
+		fmt.Fprintf(&text, " stall=%.2f", r.findLongestStall())
+	}
 	if r.Options.ReplicaCount > 0 {
 		fmt.Fprintf(&text, " replica_copies_mb=%.1f", convertToMegabytes(r.ServerBytes.ReplicaCopies))
 	}
