@@ -2,7 +2,7 @@ package bench
 
 import (
 	"context"
-	"errors"
+	"sync"
 	"time"
 
 	"pkgswarm/internal/testing/testbed"
@@ -11,35 +11,30 @@ import (
 
 const stallSampleInterval = 200 * time.Millisecond
 
-// measureStall returns the longest stall of host's downlink from start until ctx is canceled.
-func measureStall(ctx context.Context, host *testbed.Host, start time.Time) (Seconds, error) {
+// measureStall returns the longest stall of the peer's downloads from start until ctx is canceled.
+func (p *swarmPeer) measureStall(ctx context.Context, start time.Time) Seconds {
 	var meter workload.StallMeter
-	previous, err := host.ReadCounters()
-	for isLast := false; err == nil && !isLast; {
+	totalBytes := p.fetchCounters(ctx).sumReceived()
+	for isLast := false; !isLast; {
 		isLast = testbed.SleepUntil(ctx, time.Now().Add(stallSampleInterval)) != nil
-		var current testbed.Counters
-		current, err = host.ReadCounters()
-		meter.RecordBytes(time.Since(start), current.ReceivedBytes-previous.ReceivedBytes)
-		previous = current
+		newBytes := max(p.fetchCounters(ctx).sumReceived()-totalBytes, 0)
+		totalBytes += newBytes
+		meter.RecordBytes(time.Since(start), newBytes)
 	}
-	return Seconds(meter.LongestStall().Seconds()), err
+	return Seconds(meter.LongestStall().Seconds())
 }
 
-// runMeasuredUpgrade runs upgrade until ctx ends. It also measures the stalls if the scenario limits them.
+// runMeasuredUpgrade runs upgrade, and measures its stalls if the trace asks for them.
 func (r *run) runMeasuredUpgrade(ctx context.Context, upgrade workload.Upgrade, result *UpgradeResult) error {
-	if !r.trace.MeasuresStalls {
-		return r.system.runUpgrade(ctx, upgrade, result)
+	var measuring sync.WaitGroup
+	defer measuring.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if r.trace.MeasuresStalls && r.swarm != nil {
+		peer := r.swarm.peers[upgrade.MachineIndex]
+		measuring.Go(func() { result.LongestStall = peer.measureStall(ctx, result.start) })
 	}
-	stallContext, stopMeasuring := context.WithCancel(ctx)
-	stallError := make(chan error, 1)
-	go func() {
-		var err error
-		result.LongestStall, err = measureStall(stallContext, r.linkHosts[upgrade.MachineIndex], result.start)
-		stallError <- err
-	}()
-	err := r.system.runUpgrade(ctx, upgrade, result)
-	stopMeasuring()
-	return errors.Join(err, <-stallError)
+	return r.system.runUpgrade(ctx, upgrade, result)
 }
 
 // findLongestStall returns the longest stall of any upgrade.

@@ -29,6 +29,11 @@ func (r *Result) computePercentile(percent int, selectTime func(UpgradeResult) t
 	return convertToSeconds(workload.ComputePercentile(times, percent))
 }
 
+// ComputeLongestStall returns the longest stall of any upgrade, in seconds.
+func (r *Result) ComputeLongestStall() float64 {
+	return r.computePercentile(100, func(upgrade UpgradeResult) time.Duration { return upgrade.Stalls.LongestStall() })
+}
+
 // computeTimeToFix returns the seconds from the start of the publish until 99% of the upgrades have ended.
 func (r *Result) computeTimeToFix() float64 {
 	return r.computePercentile(99, func(upgrade UpgradeResult) time.Duration {
@@ -135,6 +140,9 @@ func (r *Result) FormatSummary(trace *workload.Trace, targets workload.Targets) 
 		r.UnfinishedCount)
 	if targets.HasJobLimits {
 		fmt.Fprintf(&text, " %v", r.ComputeJobLateness(targets))
+	}
+	if trace.MeasuresStalls {
+		fmt.Fprintf(&text, " stall=%.2f", r.ComputeLongestStall())
 	}
 	fmt.Fprintf(&text, " %s", targets.FormatServerBytes(r.ServerBytes, r.OriginBytes, r.ServerBytesByReason))
 	fmt.Fprintf(&text, " payload=%.3f relayed_mb=%.1f misses=%s", r.ComputePayloadRatio(),

@@ -203,11 +203,11 @@ func GenerateEphemeralInstalls(config StormConfig) *Trace {
 	return trace
 }
 
-// GenerateDepartingInstalls returns fresh installs within a minute. Each machine starts its daemon for the install,
+// GenerateDepartingInstalls returns fresh installs within 20 s. Each machine starts its daemon for the install,
 // and most leave as soon as that ends.
 func GenerateDepartingInstalls(config StormConfig) *Trace {
 	const leavingFraction = 0.8
-	trace := generateInstallsWithin(config, time.Minute)
+	trace := generateInstallsWithin(config, 20*time.Second)
 	trace.MeasuresStalls = true
 	s := sampler{NewRandom(config.Archive.Seed, "lifetimes")}
 	for _, install := range trace.Upgrades {

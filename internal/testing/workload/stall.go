@@ -2,7 +2,7 @@ package workload
 
 import "time"
 
-// StallSize is the number of bytes that ends a stall. It exceeds the control traffic of a few seconds.
+// StallSize is the number of piece bytes that ends a stall, so that a few tiny files do not.
 const StallSize = 64 << 10
 
 // MaxStall is the limit of a trace with MeasuresStalls.
