@@ -78,3 +78,39 @@ func TestProbeBehindAPieceOfAFastUplinkIsASample(t *testing.T) {
 		t.Errorf("expected a sample behind a piece of %v, actual %+v", p.nextSendTime-time.Hour, probe)
 	}
 }
+
+func TestProbeBehindTheCongestionWindowOfALongPathIsNoSample(t *testing.T) {
+	const pieceSize = 16 << 10
+	for roundTrip, expected := range map[time.Duration]bool{maxRoundTrip / 2: false, time.Second: true} {
+		p, path := New(Limits{MaxDelaySamples: 8}), &Path{}
+		now := time.Hour + roundTrip
+		p.RecordAnswer(now, path, p.StartProbe(time.Hour, path, false), 0)
+		for range 4 {
+			path.RecordSend(now, pieceSize)
+		}
+		if actual := p.StartProbe(now, path, false).followsBurst; actual != expected {
+			t.Errorf("round trip %v: expected an ignored probe: %t, actual %t", roundTrip, expected, actual)
+		}
+		for range 4 {
+			path.RecordDelivery(now, pieceSize)
+			path.RecordSend(now, pieceSize)
+		}
+		if p.StartProbe(now, path, false).followsBurst {
+			t.Errorf("round trip %v: expected a sample once the window has grown, actual none", roundTrip)
+		}
+	}
+}
+
+func TestLongerRouteOfAReferencePathIsNoQueue(t *testing.T) {
+	const delay = 500 * time.Millisecond
+	for answerTime, expected := range map[time.Duration]time.Duration{delay + targetDelay: delay, 2 * delay: 0} {
+		p, path := New(Limits{MaxDelaySamples: 8}), &Path{}
+		p.RecordAnswer(time.Hour, path, p.StartProbe(time.Hour, path, false), 0)
+		probe := p.StartProbe(time.Hour, path, false)
+		probe.IsReference = true
+		p.RecordAnswer(time.Hour+answerTime, path, probe, uint32(delay.Milliseconds()))
+		if p.queueDelay != expected {
+			t.Errorf("answer time %v: expected a queue of %v, actual %v", answerTime, expected, p.queueDelay)
+		}
+	}
+}

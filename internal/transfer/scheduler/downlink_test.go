@@ -44,3 +44,25 @@ func TestOneNeighborOwesLittleUntilItHasDelivered(t *testing.T) {
 			baseNeighborLimit, firstBytes, secondBytes)
 	}
 }
+
+func TestOnlyTheNearestNeighborExtendsTheInboundTimeout(t *testing.T) {
+	const roundTrip = time.Second
+	for _, hasNearNeighbor := range []bool{false, true} {
+		r := newRecorder()
+		r.AddNeighbor(neighborID+1, RemoteNeighbor)
+		r.StartDownload(Download{Blob: missingBlob})
+		r.advanceBy(activeMaintenanceInterval)
+		if hasNearNeighbor {
+			r.HandleMessage(neighborID+1, newCompleteOffer(missingBlob, 0))
+		}
+		r.advanceBy(roundTrip)
+		r.receive(newCompleteOffer(missingBlob, 32))
+		accepted := &r.neighbors.get(neighborID).inbound[0]
+		if r.advanceBy(3 * roundTrip); accepted.expired != hasNearNeighbor {
+			t.Errorf("near neighbor %t: expected expiry %[1]t, actual %t", hasNearNeighbor, accepted.expired)
+		}
+		if r.advanceBy(maxRoundTripTimeout); !accepted.expired {
+			t.Errorf("near neighbor %t: expected expiry within %v, actual none", hasNearNeighbor, maxRoundTripTimeout)
+		}
+	}
+}

@@ -230,3 +230,26 @@ func TestStalledLANOnlyMemberTakesNoSecondLease(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaseOfALANOnlyPeerWaitsOnceForItsNeighbors(t *testing.T) {
+	for _, hasHolder := range []bool{false, true} {
+		r := newRecorder()
+		r.SetUploadPolicy(UploadPolicy{Enabled: true, LANOnly: true})
+		r.AddNeighbor(neighborID, LocalNeighbor)
+		r.start(Download{Blob: missingBlob}, discovery.FileReply{LeaseBytes: missingBlob.Size})
+		if hasHolder {
+			r.receive(newCompleteOffer(missingBlob, 32))
+		}
+		if r.advanceBy(localOfferTime + 2*activeMaintenanceInterval); (len(r.requests) == 0) != hasHolder {
+			t.Errorf("holder %t: expected server requests only without one, actual %d", hasHolder, len(r.requests))
+		}
+		if hasHolder {
+			continue
+		}
+		next := index.Blob{Key: 500, Size: index.MinPieceSize}
+		r.start(Download{Blob: next}, discovery.FileReply{LeaseBytes: next.Size})
+		if r.expectsLocalHolder(r.downloads.get(next.Key)) {
+			t.Error("second file of the upgrade: expected no wait for the LAN, actual one")
+		}
+	}
+}
