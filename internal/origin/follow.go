@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/durable"
@@ -148,6 +149,8 @@ func (o followerOrigin) Synchronize(ctx context.Context) error {
 		return err
 	})
 }
+
+func (o followerOrigin) GetIndexLossTime() *time.Time { return o.statistics.indexLossTime.Load() }
 
 func (o followerOrigin) LookupFile(filePath string) (index.Hash, bool) {
 	if o.startsEpoch() {

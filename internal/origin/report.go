@@ -33,6 +33,7 @@ func (o *origin) createReporter(swarmAccount *account.Account) error {
 		ReadOrigin: func() report.Origin {
 			return report.Origin{
 				IsSynchronized:        o.statistics.isSynchronized.Load(),
+				HasLostIndex:          !o.statistics.isSynchronized.Load() && o.statistics.indexLossTime.Load() != nil,
 				SigningKeyErr:         o.checkSigningKey(),
 				ConflictingGeneration: o.states.ConflictingGeneration(),
 				LostFileCount:         o.restorer.LostFiles().Count, StoreBytes: o.store.UsedBytes(),

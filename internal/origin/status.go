@@ -49,6 +49,8 @@ type Status struct {
 type statistics struct {
 	isSynchronized      atomic.Bool
 	synchronizationTime atomic.Pointer[time.Time]
+	// indexLossTime is since when no server has had the index of the trackers' head, or nil.
+	indexLossTime atomic.Pointer[time.Time]
 	// lastDecided is the result of [replication.Source.ReadLastDecided].
 	lastDecided        atomic.Uint64
 	publishCount       atomic.Int64

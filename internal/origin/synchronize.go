@@ -171,6 +171,11 @@ func (o *origin) runSynchronization(ctx, recoveryContext context.Context) (recov
 	defer func() {
 		o.statistics.synchronizationTime.Store(new(time.Now()))
 		o.statistics.isSynchronized.Store(err == nil)
+		if errors.Is(err, errIndexLost) {
+			o.statistics.indexLossTime.CompareAndSwap(nil, new(time.Now()))
+		} else if ctx.Err() == nil {
+			o.statistics.indexLossTime.Store(nil)
+		}
 	}()
 	if err := o.checkSigningKey(); err != nil {
 		return recovery, err

@@ -44,7 +44,7 @@ func (r *Reporter) checkHealth(origin Origin, report Report) []monitoring.Findin
 		findings.addProblem("key", monitoring.Failure, origin.SigningKeyErr.Error(),
 			`restore the current signing key, or run "pkgswarm rotate-key"`)
 	} else {
-		findings.checkTrackers(origin.IsSynchronized, r.config.Catalog.Generation(), report.Trackers)
+		findings.checkTrackers(origin, r.config.Catalog.Generation(), report.Trackers)
 	}
 	if origin.LostFileCount > 0 {
 		findings.addProblem("files", monitoring.Warning, fmt.Sprintf("the origin lacks %d files", origin.LostFileCount),
@@ -76,7 +76,7 @@ func (r *Reporter) checkHealth(origin Origin, report Report) []monitoring.Findin
 	return findings
 }
 
-func (l *findingList) checkTrackers(isSynchronized bool, generation uint64, trackers []Tracker) {
+func (l *findingList) checkTrackers(origin Origin, generation uint64, trackers []Tracker) {
 	voterCount, failedVoterCount := 0, 0
 	for _, tracker := range trackers {
 		if tracker.Voting {
@@ -85,9 +85,13 @@ func (l *findingList) checkTrackers(isSynchronized bool, generation uint64, trac
 			}
 		}
 	}
-	if isSynchronized && (failedVoterCount == 0 || 2*failedVoterCount < voterCount) {
+	switch isReachable := failedVoterCount == 0 || 2*failedVoterCount < voterCount; {
+	case isReachable && origin.IsSynchronized:
 		l.addSuccess("trackers", fmt.Sprintf("a majority confirms generation %d", generation))
-	} else {
+	case isReachable && origin.HasLostIndex:
+		l.addProblem("trackers", monitoring.Warning, "no reachable server has the index of their newest generation",
+			"start the servers that may have it, or publish without it")
+	default:
 		l.addProblem("trackers", monitoring.Failure, "no majority answers, so a publish fails",
 			"start the voting trackers")
 	}

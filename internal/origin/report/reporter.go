@@ -36,6 +36,8 @@ const (
 // Origin is the part of the origin's status that a report judges.
 type Origin struct {
 	IsSynchronized bool
+	// HasLostIndex is set instead if a majority has answered with a head whose index no server has.
+	HasLostIndex bool
 	// SigningKeyErr is set if the origin's key is revoked.
 	SigningKeyErr         error
 	ConflictingGeneration uint64

@@ -25,6 +25,9 @@ var errRestoring = errors.New("the origin has not yet restored the file")
 type Origin interface {
 	// Synchronize makes the newest generation current.
 	Synchronize(ctx context.Context) error
+	// GetIndexLossTime returns since when the newest generation's index has been lost, or nil. The other methods then
+	// describe an earlier generation.
+	GetIndexLossTime() *time.Time
 	// LookupFile returns the hash of a live file. It finds none of a generation that a thief may have signed.
 	LookupFile(filePath string) (index.Hash, bool)
 	// OpenContent fails unless the content is stored.

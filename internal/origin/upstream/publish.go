@@ -103,6 +103,13 @@ func (f *Follower) publishSuite(ctx context.Context, s *suite, next *candidate) 
 	return nil
 }
 
+// mayLackLaterReleases reports whether the records may be a backup's, while machines have later releases that the
+// upstream may still deliver.
+func (f *Follower) mayLackLaterReleases() bool {
+	lossTime := f.config.Origin.GetIndexLossTime()
+	return lossTime != nil && time.Since(*lossTime) < omissionDelay
+}
+
 // listRetainedFiles returns the files with which s stays in the generation while another suite changes. isRecord is
 // false if they are those of its next release.
 func (f *Follower) listRetainedFiles(ctx context.Context, s *suite) (files fileSet, isRecord bool, err error) {
@@ -110,7 +117,7 @@ func (f *Follower) listRetainedFiles(ctx context.Context, s *suite) (files fileS
 	if err == nil {
 		files, err = f.listStoredFiles(s, record.Files)
 	}
-	if errors.Is(err, errRestoring) && s.completeFiles != nil {
+	if (errors.Is(err, errRestoring) || f.mayLackLaterReleases()) && s.completeFiles != nil {
 		// Suites that have lost their published files only advance together.
 		files, err = f.listStoredFiles(s, s.completeFiles)
 		return files, false, err
@@ -154,7 +161,8 @@ func (f *Follower) publishFiles(ctx context.Context, changed *suite, olderSuites
 		}
 		maps.Copy(files, retained)
 		retainedSuites, suiteFiles = append(retainedSuites, s.name), append(suiteFiles, retained)
-		if isRecord { // It is older only than a release that is lost, forged or of another suite.
+		// It is older only than a release that is lost, forged or of another suite.
+		if isRecord && !f.mayLackLaterReleases() {
 			olderSuites = append(olderSuites, s.name)
 		}
 	}
