@@ -30,7 +30,7 @@ func (o *origin) newContentServer() *contentserver.Server {
 		MayLackEntries: func() bool { return o.catalog.LacksRetired() || !o.statistics.isSynchronized.Load() },
 		IsRecovering:   o.isRecovering, IsKnownHash: o.isKnownHash,
 		ConfirmWithdrawals: func(ctx context.Context) { o.confirmation.Confirm(ctx) },
-		ConfirmGeneration:  o.confirmation.Confirm,
+		ConfirmGeneration:  o.confirmation.ConfirmNow,
 		IsWithdrawn:        func(contentHash index.Hash) bool { return o.states.Roster().IsWithdrawn(contentHash) },
 		MayBeWithdrawn:     o.mayHaveExpired,
 		ReportMissing:      func(contentHash index.Hash) bool { return o.restorer.ReportMissing(contentHash) },

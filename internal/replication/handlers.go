@@ -128,6 +128,7 @@ func (r *Receiver) applyPins(request request, generation uint64, blobs []index.B
 	// A removal that began before the pins were durable may still delete one of the files.
 	r.config.Store.WaitForRemovals()
 	r.inventory.recordRequest(hashes...)
+	r.inventory.recordPinnedGeneration(generation)
 	return r.config.Store.BindKeys(slices.DeleteFunc(slices.Clone(blobs), func(blob index.Blob) bool {
 		_, isBound := r.config.Store.LookupComplete(blob.Key)
 		return isBound || blob.Key == 0

@@ -34,6 +34,11 @@ type inventory struct {
 	missing map[index.Hash]time.Time
 	// copyTimes maps a request time to the last arrival of such a content. Entries expire after repairTimeout.
 	copyTimes map[time.Time]time.Time
+	// pinnedGeneration is the highest for which this process has got pins.
+	pinnedGeneration uint64
+	// awaitedGeneration is the last later one for which a client has missed content, first at awaitedTime.
+	awaitedGeneration uint64
+	awaitedTime       time.Time
 }
 
 func newInventory(pins *Pins, store *store.Store) *inventory {
@@ -71,6 +76,23 @@ func (i *inventory) isCopyExpected(contentHash index.Hash) bool {
 	}
 	// Content that is no longer missing has just arrived.
 	return !isMissing || now.Sub(requestTime) < repairTimeout
+}
+
+func (i *inventory) recordPinnedGeneration(generation uint64) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.pinnedGeneration = max(i.pinnedGeneration, generation)
+}
+
+// arePinsExpected reports whether the origin has yet to pin the contents of generation, for up to repairTimeout.
+func (i *inventory) arePinsExpected(generation uint64) bool {
+	now := i.now()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if generation > i.awaitedGeneration {
+		i.awaitedGeneration, i.awaitedTime = generation, now
+	}
+	return generation > i.pinnedGeneration && now.Sub(i.awaitedTime) < repairTimeout
 }
 
 // recordIfMissing reports whether it has added a hash to missing.

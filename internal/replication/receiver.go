@@ -88,8 +88,11 @@ func (r *Receiver) HandleRemoval(contentHash index.Hash) { r.inventory.recordLos
 
 // ReportMissing is told of requested content that the store lacks. It reports whether the origin may soon copy it.
 func (r *Receiver) ReportMissing(contentHash index.Hash) bool {
-	if !r.config.Pins.IsPinned(contentHash) || r.config.Store.IsWithdrawn(contentHash) {
+	if r.config.Store.IsWithdrawn(contentHash) {
 		return false
+	}
+	if !r.config.Pins.IsPinned(contentHash) {
+		return r.inventory.arePinsExpected(r.config.States.StateVersion().Generation)
 	}
 	if r.inventory.recordIfMissing(contentHash) {
 		r.inventory.lossCount.Add(1)

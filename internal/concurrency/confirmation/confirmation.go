@@ -21,7 +21,8 @@ const (
 	outageFactor = 7
 )
 
-// Shared starts at most one successful query in each [Lifetime], and none without a request.
+// Shared starts at most one successful query in each [Lifetime], except for [Shared.ConfirmNow], and none without a
+// request.
 // It is safe for concurrent use.
 type Shared struct {
 	runQuery func(context.Context) (isConfirmed bool)
@@ -57,11 +58,20 @@ func (s *Shared) Confirm(ctx context.Context) (isConfirmed bool) {
 	return !isOutage && query.Wait(ctx)
 }
 
+// ConfirmNow is [Shared.Confirm] by a query that starts after the call, for changes whose writer does not wait for
+// [Lifetime]. Concurrent calls share it.
+func (s *Shared) ConfirmNow(ctx context.Context) (isConfirmed bool) {
+	callTime := time.Now()
+	return s.Confirm(ctx) && s.startQuerySince(callTime).Wait(ctx)
+}
+
 // StartQuery returns the last query if that is still valid, and otherwise starts one.
-func (s *Shared) StartQuery() *Query {
+func (s *Shared) StartQuery() *Query { return s.startQuerySince(time.Time{}) }
+
+func (s *Shared) startQuerySince(minStartTime time.Time) *Query {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.last != nil && s.last.isValid() {
+	if s.last != nil && s.last.isValid() && !s.last.startTime.Before(minStartTime) {
 		return s.last
 	}
 	query := &Query{startTime: time.Now(), done: make(chan struct{})}
