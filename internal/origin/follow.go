@@ -54,6 +54,7 @@ func CheckFollowerDirectory(stateDirectory string) error {
 		_, err := os.Stat(filepath.Join(stateDirectory, filepath.Join(elements...)))
 		return !errors.Is(err, os.ErrNotExist)
 	}
+	upstreamFiles, _ := os.ReadDir(filepath.Join(stateDirectory, UpstreamDirectoryName)) // The start reports an error.
 	var remedy string
 	switch {
 	case !hasFile(SwarmFileName):
@@ -62,8 +63,7 @@ func CheckFollowerDirectory(stateDirectory string) error {
 		remedy = "as after a restore, create the directory " + filepath.Join(stateDirectory, UpstreamDirectoryName)
 	case hasFile(replacementMarkerPath):
 		remedy = "delete " + filepath.Join(stateDirectory, replacementMarkerPath)
-	case hasFile(upstreamURLPath) && hasFile(catalogFileName) &&
-		!hasFile(UpstreamDirectoryName, upstream.ObjectDirectoryName):
+	case hasFile(upstreamURLPath) && hasFile(catalogFileName) && len(upstreamFiles) == 1:
 		// A failed first start has left the record, and only an origin without an upstream has run since.
 		remedy = "delete " + filepath.Join(stateDirectory, upstreamURLPath)
 	default:

@@ -117,6 +117,9 @@ func (f *Follower) listRetainedFiles(ctx context.Context, s *suite) (files fileS
 	if err == nil {
 		files, err = f.listStoredFiles(s, record.Files)
 	}
+	if err == nil && len(files) == 0 && f.mayLackLaterReleases() {
+		err = fmt.Errorf("the lost index may have the suite: %w", errRestoring)
+	}
 	if (errors.Is(err, errRestoring) || f.mayLackLaterReleases()) && s.completeFiles != nil {
 		// Suites that have lost their published files only advance together.
 		files, err = f.listStoredFiles(s, s.completeFiles)

@@ -1,7 +1,9 @@
 package export
 
 import (
+	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"io/fs"
 	"os"
@@ -106,9 +108,16 @@ func (e *Exporter) RestoreFiles(ctx context.Context, entries []index.Entry) erro
 	return e.blobs.LinkFiles(ctx, sources, e.onRestore)
 }
 
+// isNamedByHash reports whether relativePath is a by-hash path of contentHash, or may be one of another algorithm.
+func isNamedByHash(relativePath string, contentHash index.Hash) bool {
+	digest, err := hex.DecodeString(filepath.Base(relativePath))
+	isOtherAlgorithm := err == nil && filepath.Base(filepath.Dir(relativePath)) != "SHA256"
+	return debian.IsByHashPath(relativePath) && (isOtherAlgorithm || bytes.Equal(digest, contentHash[:]))
+}
+
 // RestoreUnlistedFiles links the exported packages and by-hash files that generation does not list into the store,
 // without a key. After the loss of a catalog they are retired files for which the origin's retention has ended. The
-// peer cannot prove that it owns them, so it also preserves each package.
+// peer cannot prove that it owns them, so it also preserves each one that its hash does not name.
 func (e *Exporter) RestoreUnlistedFiles(ctx context.Context, generation catalog.Reader) error {
 	if !e.hasEpochOf(generation) {
 		return nil
@@ -130,7 +139,7 @@ func (e *Exporter) RestoreUnlistedFiles(ctx context.Context, generation catalog.
 		if blob.SHA256 == (index.Hash{}) || e.blobs.IsWithdrawn(blob.SHA256) {
 			return nil
 		}
-		if !debian.IsByHashPath(relativePath) && !e.blobs.IsComplete(blob.SHA256) {
+		if !isNamedByHash(relativePath, blob.SHA256) && !e.blobs.IsComplete(blob.SHA256) {
 			if err := e.preserveFile(e.directory, relativePath, os.Link); errors.Is(err, fs.ErrPermission) {
 				return nil // The file belongs to another user.
 			} else if err != nil {
