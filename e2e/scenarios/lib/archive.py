@@ -109,11 +109,15 @@ class SignedArchive:
         return f"{control}Filename: {path}\nSize: {len(content)}\n{algorithm}: {hashlib.new(algorithm, content).hexdigest()}\n\n"
 
     def write_suite(self, packages: PackageSpecifications, suite: str = "stable", indexes: Mapping[str, bytes] = {}, fields: str = "",
-                    algorithm: str = "SHA256", is_detached: bool = False, uses_by_hash: bool = True) -> None:
-        """packages holds the arguments of write_package. indexes maps further paths to their uncompressed content."""
+                    algorithm: str = "SHA256", is_detached: bool = False, uses_by_hash: bool = True, names: str = "") -> None:
+        """packages holds the arguments of write_package. indexes maps further paths to their uncompressed content.
+
+        names replaces the lines with Suite and Codename.
+        """
+        names = names or f"Suite: {suite}\nCodename: {suite}\n"
         self.release_time += 60
         paragraphs = "".join(self.write_package(*package, algorithm=algorithm) for package in packages)
-        release = (f"Origin: Test\nSuite: {suite}\nCodename: {suite}\nDate: {email.utils.formatdate(self.release_time, usegmt=True)}\n"
+        release = (f"Origin: Test\n{names}Date: {email.utils.formatdate(self.release_time, usegmt=True)}\n"
                    f"Architectures: amd64 i386\nComponents: main\nAcquire-By-Hash: {'yes' if uses_by_hash else 'no'}\n{fields}{algorithm}:\n")
         for index_path, plain in {"main/binary-amd64/Packages": paragraphs.encode(), **indexes}.items():
             for extension, content in (("", plain), (".gz", gzip.compress(plain, 1, mtime=0)), (".xz", lzma.compress(plain, preset=0))):

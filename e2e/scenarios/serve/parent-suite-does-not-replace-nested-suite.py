@@ -22,10 +22,7 @@ NAMES = f"Suite: {SUITE}\nCodename: stable\n" if HAS_EXACT_SUITE else f"Suite: s
 
 
 def write_nested_suite(site, version):
-    site.archive.write_suite([("hello", version, 1000)], suite=SUITE)
-    release_path = site.archive.directory / f"dists/{SUITE}/Release"
-    release_path.write_text(release_path.read_text().replace(f"Suite: {SUITE}\nCodename: {SUITE}\n", NAMES))
-    site.key.sign_suite(site.archive.directory, suite=SUITE)
+    site.archive.write_suite([("hello", version, 1000)], suite=SUITE, names=NAMES)
 
 
 def check_promise():

@@ -28,8 +28,8 @@ import (
 // DefaultInterval is the default of [Config.Interval].
 const DefaultInterval = 5 * time.Minute
 
-// ObjectDirectoryName is the directory that [Open] creates for the files, below [Config.Directory].
-const ObjectDirectoryName = "objects"
+// objectDirectoryName is the directory that [Open] creates for the files, below [Config.Directory].
+const objectDirectoryName = "objects"
 
 // initialRetryDelay doubles with each failure, up to the interval.
 const initialRetryDelay = 2 * time.Second
@@ -128,7 +128,7 @@ func Open(config Config) (*Follower, error) {
 	}
 	f := &Follower{
 		config: config, downloader: downloader, publishRequests: make(chan struct{}, 1),
-		objects: objectDirectory(filepath.Join(config.Directory, ObjectDirectoryName)),
+		objects: objectDirectory(filepath.Join(config.Directory, objectDirectoryName)),
 	}
 	f.needsPublish.Store(true)
 	for _, directory := range []string{string(f.objects), f.ArchiveDirectory()} {
