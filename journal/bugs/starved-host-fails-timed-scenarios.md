@@ -12,4 +12,5 @@
 | `hung-origin-fails-files-together.py` | Answers came in groups, 11 s apart. | The downloads started late, so each group had its own timeout. |
 | `upgrade-stays-parallel-after-mirror-pause.py` | 24 of 100 packages in 30 s, which is one at a time. 16 further runs passed, as did 16 of 0.3.0. | `wouldDelayEarlierFile` sustains itself once it applies, if every request takes over 1 s. |
 
-- **Open:** The daemons' logs were not kept, so no cause is proved. The last row is probably a bug of the scheduler.
+- **Fix:** The last row was [a bug of the scheduler](distant-mirror-served-one-file-at-a-time.md). The first script's commands may now take 300 s, because they are only its set-up.
+- **Open:** The daemons' logs were not kept, so no other cause is proved.

@@ -8,8 +8,6 @@ Expected: the mirror with priority 3 receives no request. The control's origin i
 
 from lib import IS_CONTROL
 
-import signal
-
 from lib.check import run_check
 from lib.mirror import Mirror
 from lib.site import RELEASES, start_site
@@ -31,7 +29,7 @@ def check_promise():
                 machine.enable_peer(peer)
             machine.require_success("apt-get update --error-on=any")
         if not IS_CONTROL:
-            site.cluster.origin.process.send_signal(signal.SIGSTOP)
+            site.cluster.origin.pause_process()
         request_counts = {}
         for name, machine in machines.items():
             fallback_mirror.requests.clear()

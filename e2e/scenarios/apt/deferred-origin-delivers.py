@@ -38,7 +38,7 @@ def check_promise():
             machine.write_file("etc/apt/sources.list", "deb mirror+file:/etc/apt/mirrors.list stable main\n")
             machine.enable_peer(peer, first.url).require_success("apt-get update --error-on=any")
             if not IS_CONTROL:
-                site.cluster.origin.process.send_signal(signal.SIGSTOP)
+                site.cluster.origin.pause_process()
             exit_codes.append(machine.run_script("timeout 20 apt-get --yes --download-only install hello=2").returncode)
             site.cluster.origin.process.send_signal(signal.SIGCONT)
         return not any(exit_codes), f"exit codes {exit_codes} (124: timeout)"

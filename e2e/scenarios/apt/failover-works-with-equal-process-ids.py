@@ -46,7 +46,7 @@ def check_promise():
             if IS_DOWNLOAD:
                 machine.require_success("apt-get update --error-on=any")
         if IS_DOWNLOAD:
-            site.cluster.origin.process.send_signal(signal.SIGSTOP)
+            site.cluster.origin.pause_process()
             threading.Timer(ORIGIN_PAUSE_S, site.cluster.origin.process.send_signal, [signal.SIGCONT]).start()
         else:
             time.sleep(2)  # The head must be older than --mirror-check-interval.

@@ -61,7 +61,7 @@ def check_promise():
                 machine.enable_peer(peer, archive_urls)
             machine.require_success("apt-get update --error-on=any")
         if not IS_CONTROL:
-            site.cluster.origin.process.send_signal(signal.SIGSTOP)
+            site.cluster.origin.pause_process()
         processes = {name: machine.start_script("apt-get --yes --download-only install hello") for name, machine in machines.items()}
         assert all(event.wait(100) for event in first_events.values()), "apt did not request the package from the first mirror"
         assert processes["stock apt"].wait(100) == 0, processes["stock apt"].stdout.read()

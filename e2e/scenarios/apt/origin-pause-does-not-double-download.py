@@ -54,7 +54,7 @@ def check_promise():
                 machine.enable_peer(peer)
             machine.require_success("apt-get update --error-on=any && install --directory --owner _apt /output")
             if not IS_CONTROL:
-                site.cluster.origin.process.send_signal(signal.SIGSTOP)
+                site.cluster.origin.pause_process()
             request_event.clear()
             start_size, start_time = read_received_size(), time.monotonic()
             process = machine.start_script("cd /output && apt-get download " + " ".join(package[0] for package in PACKAGES))

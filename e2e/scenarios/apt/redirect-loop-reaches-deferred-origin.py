@@ -36,7 +36,7 @@ def check_promise():
             machine.write_file("etc/apt/sources.list", "deb mirror+file:/etc/apt/mirrors.list stable main\n")
             machine.enable_peer(peer, first.url).require_success("apt-get update --error-on=any")
             if not IS_CONTROL:
-                site.cluster.origin.process.send_signal(signal.SIGSTOP)
+                site.cluster.origin.pause_process()
             timer = threading.Timer(3, site.cluster.origin.process.send_signal, [signal.SIGCONT])
             timer.start()
             exit_codes.append(machine.run_script("timeout 20 apt-get --yes --download-only install hello=2").returncode)

@@ -9,7 +9,6 @@ Expected: the redirect's target sends all five packages, at most 5 s later than 
 
 from lib import IS_CONTROL
 
-import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -39,7 +38,7 @@ def check_promise():
         peer.kill_process()
         command = f"apt-get --yes --download-only install {' '.join(PACKAGE_NAMES)}"
         if "--hung-origin" in sys.argv:
-            site.cluster.origin.process.send_signal(signal.SIGSTOP)
+            site.cluster.origin.pause_process()
             command += " -o Acquire::http::Timeout=2"
         results = dict(zip(machines, ThreadPoolExecutor().map(lambda machine: machine.run_script(command), machines.values())))
         assert results["stock apt"].returncode == 0, results["stock apt"].output

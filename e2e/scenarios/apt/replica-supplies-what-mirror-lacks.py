@@ -10,7 +10,6 @@ Expected: apt installs the newest version. The control's mirror has it.
 
 from lib import IS_CONTROL
 
-import signal
 import sys
 
 from lib.apt import find_error
@@ -55,7 +54,7 @@ def check_promise():
             peer.fetch_file(f"dists/stable/{path}")
         if "--paused" in sys.argv:
             for server in (site.cluster.origin, site.cluster.replicas[1]):
-                server.process.send_signal(signal.SIGSTOP)
+                server.pause_process()
         else:
             site.cluster.origin.kill_process()
         for machine in machines:

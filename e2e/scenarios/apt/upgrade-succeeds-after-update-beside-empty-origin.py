@@ -26,12 +26,7 @@ def check_promise():
         site.publish_suite([("hello", "2", 20_000)])
         generation = site.publish_suite([("hello", "3", 20_000)], synchronizes_mirror=False)
         peer.wait_for_generation(generation)
-        for _ in range(10):  # On a loaded host, the origin can miss the probe's timeout of 0.8 s.
-            machine.require_success("apt-get update --error-on=any")
-            if machine.get_candidate("hello") == "3":
-                break
-        else:
-            raise RuntimeError("the candidate of hello is not 3 after 10 updates")
+        machine.update_until_candidate("hello", "3")
         origin.stop_process()
         origin.restore_backup(origin.create_backup("backup", None if IS_CONTROL else BACKUP_FILE_NAMES))
         origin.start_process()

@@ -23,7 +23,7 @@ def check_promise():
         machine.enable_peer(peer)
         site.publish_suite([("hello", "2", 20_000)])
         peer.wait_for_generation(site.publish_suite([("hello", "3", 20_000)], synchronizes_mirror=False))
-        machine.require_success("apt-get update --error-on=any")
+        machine.update_until_candidate("hello", "3")
         if not IS_CONTROL:
             site.cluster.origin.kill_process()
         result = machine.run_script("apt-get --yes upgrade")

@@ -17,7 +17,7 @@ def check_promise():
     with create_cluster() as cluster:
         cluster.start_servers()
         peer, name = cluster.start_peer(), "status" if IS_CONTROL else "doctor"
-        peer.process.send_signal(signal.SIGSTOP)
+        peer.pause_process()
         os.waitpid(peer.process.pid, os.WUNTRACED)
         command = subprocess.Popen([cluster.binary_path, name, "--state-directory", peer.state_directory], text=True, stdout=subprocess.PIPE,
                                    stderr=subprocess.STDOUT, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL))

@@ -6,7 +6,6 @@ Expected: the mirror gets its request within 10 s; a delta that mirrors should h
 """
 from lib import IS_CONTROL
 
-import signal
 import time
 
 from lib.check import run_check
@@ -29,7 +28,7 @@ def check_promise():
         peer.wait_for_generation(generation)
         peer.fetch_file(new_packages[1].archive_path)
         if not IS_CONTROL:
-            cluster.origin.process.send_signal(signal.SIGSTOP)
+            cluster.origin.pause_process()
         start_time = time.monotonic()
         assert peer.fetch_file(new_packages[0].archive_path) == new_packages[0].file_path.read_bytes()
         delay_s = min((request.arrival_time - start_time for request in cluster.mirror.requests

@@ -22,7 +22,7 @@ def check_promise():
         if not IS_CONTROL:
             downstream = cluster.spawn_exporter(name="downstream")
             wait_until(downstream.get_status, "downstream started")
-            downstream.process.send_signal(signal.SIGSTOP)
+            downstream.pause_process()
         cluster.write_file("pool/a_1_all.deb", b"a")
         upstream.wait_for_export(cluster.publish_archive())
         copy_directory.mkdir(parents=True, exist_ok=True)

@@ -16,7 +16,7 @@ from lib.archive import compute_hash
 from lib.check import wait_until
 from lib.httpclient import HTTP_CLIENT, fetch_url, request_url
 from lib.network import allocate_address, split_address
-from lib.process import CommandResult, format_output, run_command
+from lib.process import CommandResult, format_output, pause_process, run_command
 
 GROUP_IDS = itertools.count(3000)
 
@@ -80,6 +80,9 @@ class Node:
     def stop_process(self) -> int:
         self.process.terminate()
         return self.process.wait(60)
+
+    def pause_process(self) -> None:
+        pause_process(self.process)
 
     def kill_process(self) -> None:
         self.process.kill()

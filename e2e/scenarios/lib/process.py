@@ -1,8 +1,12 @@
 """Commands and threads."""
 
+import contextlib
+import signal
 import subprocess
 import threading
+import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 CommandResult = subprocess.CompletedProcess[str]
@@ -17,6 +21,25 @@ def run_command(*arguments: object, **options: Any) -> str:
 
 def format_output(result: CommandResult, max_length: int = 330) -> str:
     return f"exit {result.returncode}: {' '.join((result.stderr or result.stdout or '').split())[:max_length]}"
+
+
+def list_thread_states(process_id: int) -> list[str]:
+    """Returns the state letters of proc_pid_stat(5). T is a stop by a signal, and t one under a tracer."""
+    states = []
+    for path in Path(f"/proc/{process_id}/task").glob("*/stat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            states.append(path.read_text().rpartition(")")[2].split()[0])
+    return states
+
+
+def pause_process(process: subprocess.Popen[bytes], timeout_s: float = 60) -> None:
+    """Sends SIGSTOP, and returns once it has taken effect. All threads keep running until one has dequeued the signal."""
+    process.send_signal(signal.SIGSTOP)
+    deadline = time.monotonic() + timeout_s
+    while process.poll() is None and not {"T", "t"} & set(list_thread_states(process.pid)):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"process {process.pid} has not stopped after {timeout_s} s")
+        time.sleep(0.001)
 
 
 def start_thread(function: Callable[..., object], *arguments: object) -> threading.Thread:

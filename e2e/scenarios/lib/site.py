@@ -99,6 +99,14 @@ class Machine:
     def get_candidate(self, name: str) -> str | None:
         return parse_candidate(self.require_success(f"apt-cache policy {name}"))
 
+    def update_until_candidate(self, name: str, version: str) -> None:
+        """Repeats `apt-get update`, which uses the mirror's lists if a loaded origin misses the probe's timeout of 0.8 s."""
+        for _ in range(10):
+            self.require_success("apt-get update --error-on=any")
+            if self.get_candidate(name) == version:
+                return
+        raise RuntimeError(f"the candidate of {name} is not {version} after 10 updates")
+
     def get_installed_version(self, name: str) -> str | None:
         return self.run_script(f"dpkg-query --show --showformat='${{Version}}' {name} 2>/dev/null").output or None
 

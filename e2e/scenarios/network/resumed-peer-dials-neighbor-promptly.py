@@ -48,7 +48,7 @@ def check_promise():
         generation = cluster.publish_archive()
         wait_until(lambda: peer.get_status()["generation"] == generation, "peer followed before the suspension", 60)
         if not IS_CONTROL:
-            neighbor.process.send_signal(signal.SIGSTOP)
+            neighbor.pause_process()
             time.sleep(SUSPENSION_S)
             neighbor.process.send_signal(signal.SIGCONT)
             wait_until(lambda: "after a suspension" in neighbor.log_path.read_text(), "resume detected", 60)

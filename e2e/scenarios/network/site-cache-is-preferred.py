@@ -11,7 +11,6 @@ With --released, the servers run the previous release, and the site is a network
 from lib import IS_CONTROL
 
 import os
-import signal
 import sys
 
 from lib.archive import generate_content
@@ -42,7 +41,7 @@ def check_promise():
 
         download_file("running", 0)
         if not IS_CONTROL:
-            cache.process.send_signal(signal.SIGSTOP)
+            cache.pause_process()
             download_file("frozen", SIZE)
             cache.kill_process()
             download_file("dead", SIZE)

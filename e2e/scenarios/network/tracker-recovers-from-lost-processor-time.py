@@ -63,7 +63,7 @@ def check_promise():
         inodes, hello, departed_clients = list_socket_inodes(peers, tracker), encode_client_hello(cluster.directory), []
         assert len(inodes) == PEER_COUNT, inodes
         if not IS_CONTROL:
-            tracker.process.send_signal(signal.SIGSTOP)
+            tracker.pause_process()
             cluster.exit_stack.callback(tracker.process.send_signal, signal.SIGCONT)
             os.waitpid(tracker.process.pid, os.WUNTRACED)
             for _ in range(DEPARTED_COUNT):

@@ -26,7 +26,7 @@ def check_promise():
         peer = cluster.spawn_peer()
         peer.wait_for_generation(cluster.publish_once()["generation"])
         peer.fetch_file("dists/stable/Release")
-        peer.process.send_signal(signal.SIGSTOP)
+        peer.pause_process()
         write_suite(cluster.archive_directory, [("hello", "1.1", 50_000)])
         generation = cluster.publish_once()["generation"]
         if not IS_CONTROL:

@@ -27,7 +27,7 @@ def check_promise():
         for peer in peers:
             peer.wait_for_generation(generation)
             peer.fetch_file(RELEASE_PATH)
-            peer.process.send_signal(signal.SIGSTOP)
+            peer.pause_process()
         write_suite(cluster.archive_directory, [("hello", "1.1", 50_000)])
         generation = cluster.publish_once()["generation"]
         expected = {path: (200, (cluster.archive_directory / path).read_bytes()) for path in (RELEASE_PATH, PACKAGE_PATH)}

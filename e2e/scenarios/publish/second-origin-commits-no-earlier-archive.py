@@ -43,7 +43,7 @@ def check_promise():
             wait_for_stage("scanning")
             signal_trackers(signal.SIGSTOP)
             wait_for_stage("comparing")
-            first.process.send_signal(signal.SIGSTOP)
+            first.pause_process()
             signal_trackers(signal.SIGCONT)
             time.sleep(0.5)
             path.with_name("large").unlink()

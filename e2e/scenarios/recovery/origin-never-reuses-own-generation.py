@@ -38,7 +38,7 @@ def check_promise():
         for description in "the reservation", "the acceptance":
             wait_until(lambda: vote_path.read_bytes() != votes, description, 30)
             votes = vote_path.read_bytes()
-        origin.process.send_signal(signal.SIGSTOP)
+        origin.pause_process()
         tracer.terminate()
         tracer.wait()
         wait_until(lambda: peer.get_status()["latest_generation"] > generation, "the voter releases the head", 30)

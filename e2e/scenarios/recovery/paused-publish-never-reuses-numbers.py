@@ -48,7 +48,7 @@ def check_promise():
         if not IS_CONTROL:
             publish = start_publish()
             wait_until(lambda: b"stage=scanning" in origin.log_path.read_bytes()[log_offset:], "the publish reads the archive")
-        origin.process.send_signal(signal.SIGSTOP)
+        origin.pause_process()
         assert b"building the index" not in origin.log_path.read_bytes()[log_offset:], "the pause came too late"
 
         second_origin = Node(cluster, "second-origin", "origin", allocate_address()).start_process()

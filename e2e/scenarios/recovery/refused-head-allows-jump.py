@@ -37,7 +37,7 @@ def check_promise():
         for description in "the reservation", "the acceptance":
             wait_until(lambda: vote_path.read_bytes() != votes, description, 30)
             votes = vote_path.read_bytes()
-        origin.process.send_signal(signal.SIGSTOP)
+        origin.pause_process()
         # The voters' answers must not reach the origin.
         subprocess.run(["ss", "-K", "-Htn", "(", *" or ".join(f"dst {tracker.address}" for tracker in trackers).split(), ")"], capture_output=True)
         for tracer in tracers:

@@ -43,7 +43,7 @@ def check_promise():
         if not IS_CONTROL:
             origin.kill_process()
         for replica in cluster.replicas:
-            replica.process.send_signal(signal.SIGSTOP)
+            replica.pause_process()
             threading.Timer(8, replica.process.send_signal, [signal.SIGCONT]).start()
         if not IS_CONTROL:
             cluster.restore_origin(backup)

@@ -42,7 +42,7 @@ def check_promise():
             origin.restore_backup(backup_directory)
         paused_trackers = [] if IS_KEY_BACKUP else cluster.trackers
         for tracker in paused_trackers:
-            tracker.process.send_signal(signal.SIGSTOP)
+            tracker.pause_process()
         cluster.mirror.requests.clear()
         origin.start_process(*(["--archive-directory", cluster.archive_directory] if IS_KEY_BACKUP else []))
         if paused_trackers and not IS_CONTROL:

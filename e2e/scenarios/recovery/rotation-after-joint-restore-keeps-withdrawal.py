@@ -46,7 +46,7 @@ def check_promise():
                 peer.stop_process()
 
         # The pause stands for the up to 5 s that a running peer needs to dial a restarted tracker.
-        peer.process.send_signal(signal.SIGSTOP)
+        peer.pause_process()
         for server in backups:
             server.kill_process()
         for server, backup_directory in backups.items():

@@ -32,7 +32,7 @@ def check_promise():
         (cluster.directory / "second-origin").mkdir()
         for name in "swarm.toml", "signing.key", "state":
             shutil.copy(cluster.origin.state_directory / name, cluster.directory / "second-origin")
-        cluster.origin.process.send_signal(signal.SIGSTOP)
+        cluster.origin.pause_process()
         second_origin = Node(cluster, "second-origin", "origin", allocate_address()).spawn_process()
         lost_generation = wait_until(lambda: json.loads(second_origin.run_command("publish", "--json", second_archive)),
                                      "the second origin publishes", 60)["generation"]

@@ -7,7 +7,6 @@ Expected: the publish ends before the heartbeat's timeout of 10 s. In the contro
 # needs-idle-host
 from lib import IS_CONTROL
 
-import signal
 import time
 
 from lib.check import run_check
@@ -24,7 +23,7 @@ def check_promise():
             server.format_blob_path(content).unlink()
         publish_version(cluster, 3)
         wait_for_copies(cluster, 3)
-        cluster.replicas[0].process.send_signal(signal.SIGSTOP)
+        cluster.replicas[0].pause_process()
         start_time = time.monotonic()
         publish_version(cluster, 4)
         duration = time.monotonic() - start_time

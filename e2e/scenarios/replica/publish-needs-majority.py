@@ -19,7 +19,7 @@ IS_PAUSED = "--paused" in sys.argv
 
 
 def disable_replica(replica):
-    replica.process.send_signal(signal.SIGSTOP) if IS_PAUSED else replica.kill_process()
+    replica.pause_process() if IS_PAUSED else replica.kill_process()
 
 
 def check_promise():

@@ -5,7 +5,7 @@ Trigger: the upstream sends 20 Mbit/s, and `serve` has no limit. The first machi
 Expected: the upstream sends at most a quarter of it again. In the control, the upstream answers 503.
 """
 
-# expected-failure: the upstream sent \d+ of 4000000 bytes again
+# intermittent-failure: the upstream sent \d+ of 4000000 bytes again
 
 from lib import IS_CONTROL
 

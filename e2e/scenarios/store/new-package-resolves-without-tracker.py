@@ -33,7 +33,7 @@ def check_promise():
         peer.fetch_file("trace")
         if not IS_CONTROL:
             # The restart ends the peer's connections, so that no tracker pushes the next head.
-            peer.process.send_signal(signal.SIGSTOP)
+            peer.pause_process()
             for server in (*cluster.trackers, cluster.origin):
                 server.restart_process()
         content = cluster.write_file(NEW_PATH, generate_content(NEW_PATH, 20_000))

@@ -4,7 +4,7 @@
 Trigger: a lagging client pipelines requests for 8 retired packages of 3 MB, as apt does. max-store-size is 10 MB, and the store is empty.
 Expected: status 200 for each. The control sends them one after the other.
 """
-# expected-failure: expected only 200, actual .*503
+# intermittent-failure: expected only 200, actual .*503
 from lib import IS_CONTROL
 
 from lib.check import run_check

@@ -46,7 +46,7 @@ def check_promise():
         peer.stop_process()
         start_overdue_peer(peer)
         wait_until(lambda: any((peer.state_directory / "scrub-cursor").read_bytes()), "scrub in progress")
-        peer.process.send_signal(signal.SIGSTOP)
+        peer.pause_process()
         run_command("sync", "-f", disk.mount_directory)
         if "--interrupt" in sys.argv and not IS_CONTROL:
             peer.kill_process()

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An exporting mirror does not wait for a desktop's uplink beside an idle origin.
 
-Trigger: a desktop (50 Mbit/s down, 10 Mbit/s up) starts to download six new packages of 20 MB just before the mirror does.
+Trigger: a desktop (10 Mbit/s down, 2 Mbit/s up) starts to download six new packages of 4 MB just before the mirror does.
 Expected: the desktop sends the mirror at most a twentieth of them. In the control, the desktop does not upload.
 """
 
@@ -13,7 +13,7 @@ from lib.archive import generate_content
 from lib.check import run_check, wait_until
 from lib.cluster import start_cluster
 
-PATHS, FILE_SIZE = [f"pool/main/example{index}_2_amd64.deb" for index in range(6)], 20_000_000
+PATHS, FILE_SIZE = [f"pool/main/example{index}_2_amd64.deb" for index in range(6)], 4_000_000
 MAX_DESKTOP_BYTES = len(PATHS) * FILE_SIZE // 20
 
 
@@ -21,15 +21,15 @@ def check_promise():
     with start_cluster() as cluster:
         cluster.write_file("pool/main/example0_1_amd64.deb", b"earlier version")
         generation, exporter = cluster.publish_archive(), cluster.start_exporter()
-        desktop = cluster.start_peer("--prefetch", "all", "--max-download-rate", "6250kB", "--max-upload-rate", "1250kB",
+        desktop = cluster.start_peer("--prefetch", "all", "--max-download-rate", "1250kB", "--max-upload-rate", "250kB",
                                      *(["--sharing", "off"] if IS_CONTROL else []))
         exporter.wait_for_export(generation)
         desktop.wait_for_generation(generation)
         for path in PATHS:
             cluster.write_file(path, generate_content(path, FILE_SIZE))
-        exporter.process.send_signal(signal.SIGSTOP)
+        exporter.pause_process()
         generation = cluster.publish_archive()
-        wait_until(lambda: desktop.count_downloaded_bytes() > 1_000_000, "the desktop downloads")
+        wait_until(lambda: desktop.count_downloaded_bytes() > 200_000, "the desktop downloads")
         exporter.process.send_signal(signal.SIGCONT)
         exporter.wait_for_export(generation, 150)
         desktop_bytes = desktop.get_status()["bytes_uploaded"]

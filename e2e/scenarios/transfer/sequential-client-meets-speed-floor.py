@@ -13,6 +13,7 @@ import time
 from lib.check import run_check, wait_until
 from lib.cluster import start_cluster
 from lib.httpclient import PipelinedClient
+from lib.stalls import StallMonitor, repeat_after_stall
 
 NAMES, PACKAGE_SIZE, TIME_LIMIT_S = [f"package{index}" for index in range(20)], 400_000, 6
 
@@ -29,13 +30,14 @@ def check_promise():
             f"Package: {name}\nVersion: 1\nArchitecture: all\nStatus: install ok installed\n\n" for name in NAMES))
         peer = cluster.start_peer("--prefetch", "installed", "--dpkg-status", status_path)
         wait_until(lambda: peer.get_status()["bytes_from_peers"] > PACKAGE_SIZE, "the prefetch runs")
-        paths, start_time = [f"pool/{name}_2_all.deb" for name in NAMES], time.monotonic()
-        client = PipelinedClient(peer.http_address, paths if IS_CONTROL else [])
-        for path in paths:
-            client.send_requests([] if IS_CONTROL else [path])
-            assert client.read_response() == (200, (cluster.archive_directory / path).read_bytes()), path
-        duration_s = time.monotonic() - start_time
-        return duration_s <= TIME_LIMIT_S, f"wait: expected at most {TIME_LIMIT_S} s, actual {duration_s:.1f} s"
+        with StallMonitor() as monitor:
+            paths, start_time = [f"pool/{name}_2_all.deb" for name in NAMES], time.monotonic()
+            client = PipelinedClient(peer.http_address, paths if IS_CONTROL else [])
+            for path in paths:
+                client.send_requests([] if IS_CONTROL else [path])
+                assert client.read_response() == (200, (cluster.archive_directory / path).read_bytes()), path
+            duration_s = time.monotonic() - start_time
+        return duration_s <= TIME_LIMIT_S, f"wait: expected at most {TIME_LIMIT_S} s, actual {duration_s:.1f} s", monitor.has_stalled
 
 
-run_check(check_promise)
+run_check(lambda: repeat_after_stall(check_promise))

@@ -12,7 +12,6 @@ from lib import IS_CONTROL
 
 import concurrent.futures
 import re
-import signal
 import time
 
 from lib.apt import AptRoot
@@ -46,7 +45,7 @@ def check_promise():
                                 for name in ("apt", "stock-apt"))
         apt_root.enable_gateway(peer, mirror.url, check=True)
         if not IS_CONTROL:
-            cluster.origin.process.send_signal(signal.SIGSTOP)
+            cluster.origin.pause_process()
         earlier_count = len(read_download_durations(peer))
         with concurrent.futures.ThreadPoolExecutor(2) as executor:
             (result, duration_s), (stock_result, stock_duration_s) = executor.map(measure_update, (apt_root, stock_root))

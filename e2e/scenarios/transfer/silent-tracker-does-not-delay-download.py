@@ -8,7 +8,6 @@ Expected: the package arrives within 1.1 s. The control pauses no tracker.
 from lib import IS_CONTROL
 
 import os
-import signal
 import time
 
 from lib.check import run_check
@@ -26,7 +25,7 @@ def measure_download():
         peer.wait_for_status("tracker_connected", True)
         time.sleep(2)  # The peer ends its start.
         for tracker in [] if IS_CONTROL else cluster.trackers:
-            tracker.process.send_signal(signal.SIGSTOP)
+            tracker.pause_process()
             os.waitid(os.P_PID, tracker.process.pid, os.WSTOPPED)
         start_time = time.monotonic()
         peer.fetch_file("pool/hello_1_all.deb")

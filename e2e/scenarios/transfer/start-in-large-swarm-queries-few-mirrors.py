@@ -45,7 +45,7 @@ def connect_mock_peer(cluster, tracker, index):
 def count_queried_mirrors(peer, tracker, mirrors):
     query_time = time.monotonic()
     if IS_CONTROL:
-        tracker.process.send_signal(signal.SIGSTOP)
+        tracker.pause_process()
         peer.fetch_file(RELEASE_PATH)
         tracker.process.send_signal(signal.SIGCONT)
     else:

@@ -43,7 +43,7 @@ def check_promise():
 
         if not IS_CONTROL:
             for tracker in cluster.trackers:
-                tracker.process.send_signal(signal.SIGSTOP)
+                tracker.pause_process()
                 threading.Timer(15, tracker.process.send_signal, [signal.SIGCONT]).start()
         start_time = time.monotonic()
         status_code, body = PipelinedClient(peer.http_address, [PATH]).read_response()

@@ -60,7 +60,8 @@ def check_promise():
             peer.stop_process()
             cluster.origin.run_command("withdraw", PATH)
             servers = [cluster.origin, *cluster.trackers]
-            send_signal(servers, signal.SIGSTOP)
+            for server in servers:
+                server.pause_process()
             peer.start_process(timeout_s=15)
             threading.Timer(1, send_signal, (servers, signal.SIGCONT)).start()
             if IS_CONTROL:

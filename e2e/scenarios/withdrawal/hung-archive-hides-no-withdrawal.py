@@ -7,8 +7,6 @@ Expected: apt refuses the package, and prints no empty reason. The control does 
 """
 from lib import IS_CONTROL
 
-import signal
-
 from lib.check import run_check
 from lib.twoarchives import start_two_archives
 
@@ -20,7 +18,7 @@ def check_promise():
         company.peer.kill_process()
         company.cluster.origin.run_command("withdraw", "pool/main/tool_1_amd64.deb")
         if not IS_CONTROL:
-            distribution.cluster.origin.process.send_signal(signal.SIGSTOP)
+            distribution.cluster.origin.pause_process()
         output = machine.run_script("ulimit -v 1000000; apt-get install --yes tool").output
         actual = machine.get_installed_version("tool"), "has withdrawn this file\n" in output
         return actual == (None, True), f"installed version and the refusal: expected (None, True), actual {actual}"

@@ -9,7 +9,6 @@ Expected: apt refuses the package. The control does not freeze the origin.
 from lib import IS_CONTROL
 
 import random
-import signal
 import sys
 import urllib.parse
 
@@ -32,7 +31,7 @@ def check_promise():
         origin.run_command("withdraw", "pool/main/harmful_1_amd64.deb")
         site.synchronize_mirror()
         if not IS_CONTROL:
-            origin.process.send_signal(signal.SIGSTOP)
+            origin.pause_process()
         script = "ulimit -v 524288; apt-get install --yes harmful"
         if "--process-limit" in sys.argv:
             # The limit counts every process of the user on the host.

@@ -28,7 +28,7 @@ def check_promise():
         for server in cluster.origin, *cluster.trackers:
             server.kill_process()
         if not IS_CONTROL:
-            peer.process.send_signal(signal.SIGSTOP)
+            peer.pause_process()
             time.sleep(SUSPENSION_S)
             peer.process.send_signal(signal.SIGCONT)
             wait_until(lambda: "after a suspension" in peer.log_path.read_text(), "resume detected", 60)

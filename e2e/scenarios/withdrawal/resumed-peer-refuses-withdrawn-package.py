@@ -31,7 +31,7 @@ def check_promise():
         if IS_CONTROL:
             peer.kill_process()
         else:
-            peer.process.send_signal(signal.SIGSTOP)
+            peer.pause_process()
         site.cluster.origin.run_command("withdraw", "--reason", "broken", "pool/main/hello_1_amd64.deb")
         site.synchronize_mirror()
         time.sleep(SUSPENSION_S)

@@ -34,7 +34,7 @@ def check_promise():
         neighbor, holder = peers
         holder.fetch_file(PATH)
         for peer in peers:
-            peer.process.send_signal(signal.SIGSTOP)
+            peer.pause_process()
         # The restart closes the connections, whose buffers would deliver the withdrawal to a paused process.
         servers = cluster.origin, *cluster.trackers
         for server in servers:

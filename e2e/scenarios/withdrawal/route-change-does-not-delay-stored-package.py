@@ -41,7 +41,7 @@ def check_promise():
         run_command("nft", "add table inet test; delete table inet test")
         run_command("ip", "link", "delete", "office")
         delay_s = result.duration_s - baseline_s
-        has_stalled = monitor.has_stalled and result.returncode == 0 and not IS_INSTALLATION
+        has_stalled = monitor.has_stalled and result.returncode == 0
         return result.returncode == 0 and delay_s < 1, f"exit code {result.returncode}, delay {delay_s:.1f} s", has_stalled
 
 

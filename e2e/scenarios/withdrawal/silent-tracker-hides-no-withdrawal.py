@@ -9,7 +9,6 @@ Expected: `apt-get download` fails at once afterwards. In the control, the peer 
 
 from lib import IS_CONTROL
 
-import signal
 import sys
 
 from lib.apt import create_apt_machine
@@ -34,7 +33,7 @@ def check_promise():
         if not IS_CONTROL and not LACKS_TRACKER:
             peer.wait_for_status("tracker_connected", True)
             tracker_address = peer.get_status()["tracker_address"]
-            next(tracker for tracker in cluster.trackers if tracker.address == tracker_address).process.send_signal(signal.SIGSTOP)
+            next(tracker for tracker in cluster.trackers if tracker.address == tracker_address).pause_process()
         cluster.origin.run_command("withdraw", "pool/main/hello_1_amd64.deb")
         result = machine.run_program("apt-get", "download", "hello", cwd=machine.directory)
         return result.returncode != 0 and "withdrawn" in result.stdout, f"apt-get download: expected a refusal, actual exit code {result.returncode}"

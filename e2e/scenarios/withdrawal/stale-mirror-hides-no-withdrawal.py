@@ -10,7 +10,6 @@ Expected: the installation is refused. In the control, the roster's mirror has n
 
 from lib import IS_CONTROL
 
-import signal
 import sys
 import time
 
@@ -56,7 +55,7 @@ def check_promise():
             # The sessions with the origin, which would carry the withdrawal, end with its restart.
             cluster.origin.restart_process()
             time.sleep(3)
-            wait_until(lambda: find_connected_tracker(cluster, peer), "peer has a tracker").process.send_signal(signal.SIGSTOP)
+            wait_until(lambda: find_connected_tracker(cluster, peer), "peer has a tracker").pause_process()
         cluster.origin.run_command("withdraw", "--reason", "broken", PATH)
         if not {"--own-mirror", "--distant-origin"} & set(sys.argv):
             cluster.origin.stop_process()

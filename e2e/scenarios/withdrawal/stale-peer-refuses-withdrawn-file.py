@@ -40,7 +40,7 @@ def check_promise():
             tracker.kill_process()
         wait_until(lambda: not peer.get_status()["tracker_connected"], "tracker loss detected", 60)
         if IS_SUSPENSION:
-            peer.process.send_signal(signal.SIGSTOP)
+            peer.pause_process()
         site.cluster.origin.run_command("withdraw", "--reason", "broken", PATH)
         site.synchronize_mirror()
         if IS_SUSPENSION:

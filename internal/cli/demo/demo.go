@@ -161,6 +161,10 @@ func (d *demo) publishGeneration(ctx context.Context, generation int) (published
 		return published, d.cluster.Origin.AttachLog(err)
 	}
 	fmt.Fprintf(d.Output, "  published %d pieces in %.2f s\n", published.AddedPieceCount, duration.Seconds())
+	// A client never waits for a late delta, so an earlier upgrade would download whole files.
+	if err := d.cluster.Origin.WaitForDeltaBuilds(ctx); err != nil {
+		return published, d.cluster.Origin.AttachLog(err)
+	}
 	return published, d.cluster.SyncMirrors(ctx)
 }
 
