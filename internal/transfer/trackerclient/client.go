@@ -140,6 +140,8 @@ type Client struct {
 	isDisconnected bool
 	// failureCount counts the rounds of dials that failed or exceeded disconnectTimeout.
 	failureCount uint64
+	// failedAt is the time of the last such failure.
+	failedAt time.Time
 	// answers is notified at every pong, new connection and failure.
 	answers notify.Broadcast
 

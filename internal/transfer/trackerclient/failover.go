@@ -127,6 +127,18 @@ func (c *Client) reportRetryTime(delay time.Duration) {
 	}
 }
 
+// hasJustFailedLocked reports whether a round of dials has failed within the dial stagger of a large swarm. Each
+// confirmation of each waiting client would otherwise dial every tracker.
+func (c *Client) hasJustFailedLocked() bool {
+	window := discovery.ComputeReconnectWindow(c.trackerPeerCount)
+	return c.isDisconnected && c.current == nil && window >= minReportedDelay &&
+		time.Since(c.failedAt) < computeDialStagger(window)
+}
+
+func computeDialStagger(reconnectWindow time.Duration) time.Duration {
+	return min(max(reconnectWindow/staggerDivisor, dialStagger), maxDialStagger)
+}
+
 func (c *Client) isActive() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -178,7 +190,7 @@ func (c *Client) connectToFirst(ctx context.Context, trackers []index.Tracker) (
 			trackers, pendingCount = trackers[1:], pendingCount+1
 		}
 		select {
-		case <-time.After(min(max(c.computeReconnectWindow()/staggerDivisor, dialStagger), maxDialStagger)):
+		case <-time.After(computeDialStagger(c.computeReconnectWindow())):
 		case <-disconnectTimer:
 			c.reportDisconnect(dialContext, errors.Join(failures, context.DeadlineExceeded))
 		case result := <-results:
@@ -211,7 +223,7 @@ func (c *Client) reportDisconnect(ctx context.Context, cause error) {
 		c.config.OnDisconnect()
 	}
 	c.mutex.Lock()
-	c.failureCount++
+	c.failureCount, c.failedAt = c.failureCount+1, time.Now()
 	c.mutex.Unlock()
 	c.answers.NotifyAll()
 }

@@ -29,6 +29,7 @@ type restartTest struct {
 	trackers       []index.Tracker
 	clients        []*Client
 	handshakeCount atomic.Int64
+	refusalCount   atomic.Int64
 	// processes maps a tracker's address to its *mockProcess.
 	processes sync.Map
 }
@@ -53,6 +54,7 @@ func startRestartTest(t *testing.T, clientCount int) *restartTest {
 	dialTracker := func(_ context.Context, _, address string) (net.Conn, error) {
 		process := r.findProcess(address)
 		if process.ctx.Err() != nil {
+			r.refusalCount.Add(1)
 			return nil, syscall.ECONNREFUSED
 		}
 		r.handshakeCount.Add(1)
@@ -159,5 +161,25 @@ func TestRestartOfAllTrackersCostsOneHandshakeForEachPeer(t *testing.T) {
 		if actual := r.handshakeCount.Load(); actual != clientCount {
 			t.Errorf("handshakes: expected %d, actual %d", clientCount, actual)
 		}
+	})
+}
+
+func TestConfirmationsInAnOutageShareTheirDials(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		const outageDuration, confirmationInterval, maxRoundCount = 20 * time.Second, 100 * time.Millisecond, 20
+		r := startRestartTest(t, 1)
+		for _, tracker := range r.trackers {
+			r.findProcess(tracker.Address).kill()
+		}
+		for range outageDuration / confirmationInterval {
+			time.Sleep(confirmationInterval)
+			testcheck.RequireError(t, r.clients[0].Synchronize(t.Context()), ErrDisconnected)
+		}
+		if actual := int(r.refusalCount.Load()) / len(r.trackers); actual > maxRoundCount {
+			t.Errorf("rounds of dials: expected at most %d, actual %d", maxRoundCount, actual)
+		}
+		r.startProcess(t, r.trackers[0].Address, r.findProcess(r.trackers[0].Address).identity)
+		time.Sleep(maxDialStagger)
+		testcheck.RequireNoError(t, r.clients[0].Synchronize(t.Context()))
 	})
 }

@@ -26,10 +26,15 @@ var (
 // Synchronize returns nil once a tracker has answered a ping that was sent during the call, and OnState
 // has received its state. That takes one round trip, or a failover if the tracker is paused or
 // unreachable. Otherwise it returns [ErrMayBeBehind], or [ErrDisconnected] after a round of failed dials.
+// In a large swarm, that round may have ended up to maxDialStagger before the call.
 func (c *Client) Synchronize(ctx context.Context) error {
 	c.mutex.Lock()
 	failureCount := c.failureCount
 	c.expectResponseLocked(true)
+	if c.hasJustFailedLocked() {
+		c.mutex.Unlock()
+		return ErrDisconnected
+	}
 	if c.isDisconnected {
 		notify.SendSignal(c.changed) // This ends the pause between two rounds.
 	}
