@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,10 +27,47 @@ const serverRoleMarker = 0x00
 const (
 	holePunchRedialDuration = 4 * time.Second
 	// An ICMP error leaves the NAT open. A SYN that arrives between two dials then reaches the listener, whose
-	// sequence number the NAT refuses. So only the dials after immediateRedialCount have a pause.
+	// sequence number the NAT refuses. So only the dials after immediateRedialCount have a pause, and over IPv4 the
+	// second dial ignores ICMP errors.
 	immediateRedialCount = 100
 	maxRedialPause       = 40 * time.Millisecond
 )
+
+// filteredTTL is half of the usual initial TTL, so paths of up to 31 hops work in both directions.
+const filteredTTL = 32
+
+// setICMPFilter makes an IPv4 socket ignore ICMP errors, or undoes that. Linux applies IP_MINTTL to the header that
+// an error quotes, which is the socket's own. A SYN with the usual TTL still passes. A kernel that checks the
+// error's outer header instead rejects the dial as it would without the filter.
+func setICMPFilter(rawConn syscall.RawConn, isEnabled bool) error {
+	ttl, minTTL := -1, 0
+	if isEnabled {
+		ttl, minTTL = filteredTTL, filteredTTL+1
+	}
+	return controlRawConn(rawConn, func(descriptor int) error {
+		return errors.Join(unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_TTL, ttl),
+			unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_MINTTL, minTTL))
+	})
+}
+
+// dialWithICMPFilter ignores ICMP errors until the dial ends. Two such sockets also drop each other's SYNs, so the
+// filter lasts at most holePunchRedialDuration.
+func dialWithICMPFilter(ctx context.Context, dialer net.Dialer, address string) (net.Conn, error) {
+	prepareSocket, removeFilter := dialer.Control, func() {}
+	var timer *time.Timer
+	dialer.Control = func(network, address string, rawConn syscall.RawConn) error {
+		// Without the filter, the dial is an ordinary one. A closed socket needs no removal.
+		_ = setICMPFilter(rawConn, true)
+		removeFilter = func() { _ = setICMPFilter(rawConn, false) }
+		timer = time.AfterFunc(holePunchRedialDuration, removeFilter)
+		return prepareSocket(network, address, rawConn)
+	}
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if timer != nil && timer.Stop() {
+		removeFilter()
+	}
+	return socket, err
+}
 
 // isRejection reports whether err comes from a reset, or from an ICMP error that a firewall sends.
 func isRejection(err error) bool {
@@ -42,7 +80,14 @@ func isRejection(err error) bool {
 func (e *Endpoint) punchHole(dialContext context.Context, contact discovery.Contact) (*Conn, error) {
 	dialer := e.newBoundDialer(e.Port())
 	for dialIndex, startTime := 0, time.Now(); ; dialIndex++ {
-		socket, err := dialer.DialContext(dialContext, "tcp", contact.Address.String())
+		var socket net.Conn
+		var err error
+		// Only a reset can reject the filtered dial, and then the SYNs must cross.
+		if dialIndex == 1 && contact.Address.Addr().Is4() {
+			socket, err = dialWithICMPFilter(dialContext, *dialer, contact.Address.String())
+		} else {
+			socket, err = dialer.DialContext(dialContext, "tcp", contact.Address.String())
+		}
 		if err == nil {
 			conn, err := e.config.Identity.authenticatePunchedSocket(e.lifetime, socket, contact.ID)
 			if err == nil {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -185,8 +186,8 @@ func TestHolePunchConnectsTwoHostsThatBlockInboundConnections(t *testing.T) {
 	}
 }
 
-// With a short round trip, the first end pauses between its dials when the second one starts. Most SYNs then arrive
-// between two dials, which is otherwise a rare race.
+// With a short round trip, a first end that every ICMP error rejects would pause between its dials when the second
+// one starts. Most SYNs would then arrive between two dials.
 func TestHolePunchBetweenTwoDialsConnectsRoutersThatSendICMPErrors(t *testing.T) {
 	skipWithoutFirewalls(t)
 	t.Parallel()
@@ -195,21 +196,37 @@ func TestHolePunchBetweenTwoDialsConnectsRoutersThatSendICMPErrors(t *testing.T)
 	testcheck.RequireNoError(t, err)
 	t.Cleanup(network.Close)
 	testcheck.RequireNoError(t, network.AddDelay(roundTrip, roundTrip))
+	var first, second endpointProcess
 	for attemptIndex := 0; attemptIndex < maxAttemptCount && err == nil; attemptIndex++ {
-		first := startEndpointProcess(t, network, true, testbed.RejectWithICMP)
-		second := startEndpointProcess(t, network, true, testbed.RejectWithICMP)
+		first = startEndpointProcess(t, network, true, testbed.RejectWithICMP)
+		second = startEndpointProcess(t, network, true, testbed.RejectWithICMP)
 		// With the default limit, the router would reject only the first six dials.
 		testcheck.RequireNoError(t, second.router.SetSysctl("ipv4/icmp_ratelimit", "0"))
 		testcheck.RequireNoError(t, first.input.Encode(second.contact))
 		time.Sleep(relayDelay)
 		testcheck.RequireNoError(t, second.input.Encode(first.contact))
-		timer := time.AfterFunc(5*time.Second, first.kill)
+		timer := time.AfterFunc(30*time.Second, first.kill)
 		err = first.output.Decode(new(discovery.PeerID))
 		timer.Stop()
 	}
-	if err != nil {
-		testcheck.RequireError(t, err, io.EOF)
+	if errors.Is(err, io.EOF) && !isQuotedTTLChecked(t, first.router, second.contact.Address) {
+		testcheck.TolerateKnownIssue(t, "no session on a kernel that cannot ignore ICMP errors")
+	} else if err != nil {
+		t.Errorf("expected a session in each of %d punches, actual error %v", maxAttemptCount, err)
 	}
-	testcheck.ExpectKnownIssue(t, err == nil, "expected a session in each of %d punches, actual error %v",
-		maxAttemptCount, err)
+}
+
+// isQuotedTTLChecked reports whether IP_MINTTL makes a dial from host ignore the ICMP error of rejectingAddress.
+func isQuotedTTLChecked(t *testing.T, host *testbed.Host, rejectingAddress netip.AddrPort) bool {
+	dialer := net.Dialer{Timeout: 5 * time.Second, Control: func(_, _ string, rawConn syscall.RawConn) error {
+		return rawConn.Control(func(descriptor uintptr) {
+			testcheck.RequireNoError(t, errors.Join(
+				unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_TTL, 8),
+				unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MINTTL, 9)))
+		})
+	}}
+	return !errors.Is(host.RunInNamespace(func() error {
+		_, err := dialer.Dial("tcp", rejectingAddress.String())
+		return err
+	}), unix.ECONNREFUSED)
 }
