@@ -15,7 +15,7 @@ func (p *peer) newLateDeltaResolver() *latedelta.Resolver {
 	return latedelta.New(latedelta.Config{
 		Swarm: p.swarm, Catalog: p.catalog.Reader, Logger: p.logger, ReadState: p.states.State,
 		Path: filepath.Join(p.config.StateDirectory, lateDeltasName), IsStored: p.store.IsComplete,
-		SendQuery: func(ids []index.DeltaID, serial uint64) (isConnected, isSupported bool) {
+		SendQuery: func(ids []index.DeltaID, serial uint64) (isConnected bool) {
 			return p.tracker.QueryLateDeltas(ids, serial)
 		},
 	})

@@ -4,4 +4,4 @@
 - **Symptom:** Each request for a package with a pending delta took 0.6 s instead of 0.1 s.
 - **Cause:** The peer waited for the answer to a query that such a tracker ignores.
 - **Fix:** It expects no answer from a tracker without a protocol version, and treats the delta as absent, so that a prefetch does not wait either.
-- **Test:** `e2e/scenarios/delta/previous-tracker-does-not-delay-download.py`.
+- **Test:** None. The fix and its test were removed with the support for 0.2.1.

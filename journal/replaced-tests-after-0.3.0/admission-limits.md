@@ -19,3 +19,19 @@ It does not show the recovery time. `pkgswarm-bench tracker --fault stall` does,
 ## `publish/full-tracker-admits-origin.py`
 
 It only lost its marker. The unfixed program sometimes passed it, so `exhausted-tracker-admits-servers.py` was added, which fills the trackers deterministically.
+
+## Trackers of 0.2.1
+
+Programs of 0.2.1 are no longer supported, so a peer no longer recognizes a tracker that ignores queries for late deltas, and no longer sends `counts_generations`.
+
+| Test | Change |
+|---|---|
+| `delta/previous-tracker-does-not-delay-download.py` | Deleted. It needs a tracker of 0.2.1. |
+| `TestOnlyATrackerThatNeverAnswersEndsTheWait` | Now `TestSilentOrAbsentTrackerDoesNotEndTheWait`. The case without a tracker is unchanged, and a silent current tracker replaces that of 0.2.1. |
+
+`roster add-replica` still refuses a voter of 0.2.1: that check keeps such a program out, instead of letting it run. No migration of stored state has changed.
+
+## `TestHolePunchBetweenTwoDialsConnectsRoutersThatSendICMPErrors`
+
+It was an expected failure, and now must pass, unless a probe shows a kernel on which the [fix](../bugs/icmp-error-fails-hole-punch.md) has no effect.
+Its timeout for one punch is 30 s instead of 5 s, because a failed punch never completes. The unfixed program fails it.

@@ -3,8 +3,6 @@ package wire
 // The history of the protocol version. A node sends it on every connection, so that the remote end need not infer
 // its features. A change that an earlier node cannot ignore needs a new ALPN name instead.
 const (
-	// VersionUnspecified is the value of an absent field or header. Release f16bded sends none.
-	VersionUnspecified = 0
 	// VersionReplicas adds the roster's replicas, and the voters' countersignatures of withdrawals.
 	VersionReplicas = 1
 

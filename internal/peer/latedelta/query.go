@@ -144,8 +144,7 @@ func (r *Resolver) nameDeltas(deltas []*pendingDelta) {
 		ids[deltaIndex] = delta.id
 		delta.lookupSerial, delta.lastSerial = cmp.Or(delta.lookupSerial, q.sentSerial), q.sentSerial
 	}
-	isConnected, isSupported := r.config.SendQuery(ids, q.sentSerial)
-	if r.isUnsupported = isConnected && !isSupported; !isSupported {
+	if !r.config.SendQuery(ids, q.sentSerial) {
 		q.answeredSerial = q.sentSerial
 	}
 }

@@ -29,7 +29,7 @@ type queryRecord struct {
 func (f *fixture) recordQueries() *queryRecord {
 	record, sendQuery := &queryRecord{}, f.config.SendQuery
 	limiter := rate.NewLimiter(trackerwire.TokenRate/2, trackerwire.TokenBurst/2)
-	f.config.SendQuery = func(ids []index.DeltaID, serial uint64) (isConnected, isSupported bool) {
+	f.config.SendQuery = func(ids []index.DeltaID, serial uint64) (isConnected bool) {
 		reservation := limiter.ReserveN(time.Now(), trackerwire.MessageCost+trackerwire.RequestCost*len(ids))
 		record.lastIDs, record.maxQueueTime = ids, max(record.maxQueueTime, reservation.Delay())
 		return sendQuery(ids, serial)

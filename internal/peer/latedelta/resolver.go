@@ -33,9 +33,8 @@ type Config struct {
 	IsStored func(index.Hash) bool
 	// ReadState returns the newest signed state, or nil.
 	ReadState func() *index.SignedState
-	// SendQuery replaces the deltas for which the tracker sends results. It reports whether there is a tracker,
-	// and whether that knows late deltas.
-	SendQuery func(ids []index.DeltaID, serial uint64) (isConnected, isSupported bool)
+	// SendQuery replaces the deltas for which the tracker sends results. It reports whether there is a tracker.
+	SendQuery func(ids []index.DeltaID, serial uint64) (isConnected bool)
 }
 
 // pendingDelta is the state of one pending entry.
@@ -69,8 +68,6 @@ type Resolver struct {
 	resultCount uint64
 	query       queryState
 	limiter     *rate.Limiter
-	// isUnsupported is set while the tracker is one that never sends a result.
-	isUnsupported bool
 }
 
 // New returns a resolver with the saved results.
@@ -91,7 +88,7 @@ func (r *Resolver) Resolve(pending index.Entry) (segments [index.MaxDeltaSegment
 	defer r.mutex.Unlock()
 	delta := r.deltas[index.DeriveDeltaID(pending.Path)]
 	if delta == nil || delta.result == nil {
-		return segments, r.isUnsupported
+		return segments, false
 	}
 	for segment, blob := range delta.result.Segments {
 		if blob.Size > 0 {
@@ -130,7 +127,7 @@ func (r *Resolver) WaitForAny(ctx context.Context, pending []index.Entry) {
 				return true
 			}
 		}
-		return r.isUnsupported
+		return false
 	})
 }
 
@@ -174,7 +171,6 @@ func (r *Resolver) waitForDeltas(
 func (r *Resolver) HandleConnect() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isUnsupported = false
 	for _, delta := range r.deltas {
 		if delta.lookupSerial = 0; delta.result == nil && delta.waiterCount > 0 {
 			r.scheduleQuery(queryDelay)

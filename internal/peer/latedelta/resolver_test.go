@@ -23,7 +23,6 @@ type fixture struct {
 	key                       ed25519.PrivateKey
 	documents                 map[index.DeltaID][]byte
 	isConnected, ignoresQuery bool
-	isUnsupported             bool
 	queryCount                int
 }
 
@@ -38,7 +37,7 @@ func newFixture(t *testing.T) *fixture {
 		ReadState: func() *index.SignedState {
 			return &index.SignedState{Certificate: &index.SignedCertificate{KeyCertificate: certificate}}
 		},
-		SendQuery: func(ids []index.DeltaID, serial uint64) (isConnected, isSupported bool) {
+		SendQuery: func(ids []index.DeltaID, serial uint64) (isConnected bool) {
 			if f.queryCount++; len(ids) > trackerwire.MaxLateDeltaCount {
 				t.Errorf("IDs in a query: expected at most %d, actual %d", trackerwire.MaxLateDeltaCount, len(ids))
 			}
@@ -51,7 +50,7 @@ func newFixture(t *testing.T) *fixture {
 			if f.isConnected && !f.ignoresQuery {
 				time.AfterFunc(roundTripTime, func() { f.HandleResults(documents, serial) })
 			}
-			return f.isConnected, f.isConnected && !f.isUnsupported
+			return f.isConnected
 		},
 	})
 	return f
@@ -126,15 +125,16 @@ func TestWaitContinuesAtTheNextTracker(t *testing.T) {
 	})
 }
 
-func TestOnlyATrackerThatNeverAnswersEndsTheWait(t *testing.T) {
-	for isConnected, expectedDuration := range map[bool]time.Duration{true: queryDelay, false: time.Minute} {
+func TestSilentOrAbsentTrackerDoesNotEndTheWait(t *testing.T) {
+	const expectedDuration = time.Minute
+	for _, isConnected := range []bool{true, false} {
 		testcheck.RunInBubble(t, func(t *testing.T) {
 			f, entry, startTime := newFixture(t), index.Entry{Path: "delta"}, time.Now()
-			f.isConnected, f.isUnsupported, f.ignoresQuery = isConnected, true, true
+			f.isConnected, f.ignoresQuery = isConnected, true
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			f.WaitForAny(ctx, []index.Entry{entry})
-			if _, isKnown := f.Resolve(entry); isKnown != isConnected || time.Since(startTime) != expectedDuration {
+			if _, isKnown := f.Resolve(entry); isKnown || time.Since(startTime) != expectedDuration {
 				t.Errorf("connected %t: expected a wait of %v, actual %v with isKnown %t",
 					isConnected, expectedDuration, time.Since(startTime), isKnown)
 			}

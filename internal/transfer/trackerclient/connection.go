@@ -37,8 +37,6 @@ type connection struct {
 	// selector is the subject of the rendezvous hash that ranks the trackers.
 	selector uint64
 	pongs    chan struct{}
-	// protocolVersion is the tracker's.
-	protocolVersion uint32
 
 	// Client.mutex guards the fields below.
 	// self is the last contact that the tracker has reported.

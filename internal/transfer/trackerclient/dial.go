@@ -80,9 +80,8 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 		SiteProof:    uint64(c.config.Site.ComputeProof(c.config.Identity.ID(), lanAddress)),
 		SiteNetworks: trackerwire.EncodeSiteNetworks(c.config.Site),
 
-		IsReconnection:    isReconnection,
-		CountsGenerations: true,
-		ProtocolVersion:   wire.ProtocolVersion,
+		IsReconnection:  isReconnection,
+		ProtocolVersion: wire.ProtocolVersion,
 	}
 	// Behind NAT64, the tracker observes an IPv4 address although localAddress is IPv6.
 	if address := hostnetwork.ReadStableIPv6Source(); transport.ClassifyAddress(address) == transport.ScopePublic {
@@ -97,7 +96,6 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 	if err := conn.stream.Receive(&conn.firstMessage, trackerwire.MaxServerMessageSize); err != nil {
 		return nil, err
 	}
-	conn.protocolVersion = conn.firstMessage.ProtocolVersion
 	self, err := trackerwire.DecodeContact(conn.firstMessage.Self)
 	if err != nil {
 		conn.stream.Close()

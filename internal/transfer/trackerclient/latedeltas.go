@@ -2,14 +2,13 @@ package trackerclient
 
 import (
 	"pkgswarm/internal/format/index"
-	"pkgswarm/internal/format/wire"
 	"pkgswarm/internal/format/wire/trackerpb"
 )
 
 // QueryLateDeltas replaces the pending deltas whose results [Config.OnLateDeltas] receives from the current
 // connection. ids has at most trackerwire.MaxLateDeltaCount elements. An answer comes only if the tracker
-// isConnected and isSupported.
-func (c *Client) QueryLateDeltas(ids []index.DeltaID, serial uint64) (isConnected, isSupported bool) {
+// isConnected.
+func (c *Client) QueryLateDeltas(ids []index.DeltaID, serial uint64) (isConnected bool) {
 	query := &trackerpb.LateDeltaQuery{Serial: serial}
 	for _, id := range ids {
 		query.Ids = append(query.Ids, uint64(id))
@@ -17,6 +16,5 @@ func (c *Client) QueryLateDeltas(ids []index.DeltaID, serial uint64) (isConnecte
 	c.sendMessage(&trackerpb.ClientMessage{LateDeltaQuery: query}, 0)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	isConnected = c.status.Connected && c.current != nil
-	return isConnected, isConnected && c.current.protocolVersion != wire.VersionUnspecified
+	return c.status.Connected && c.current != nil
 }

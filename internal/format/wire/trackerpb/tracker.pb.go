@@ -403,8 +403,6 @@ type Profile struct {
 	LocalAddress []byte `protobuf:"bytes,4,opt,name=local_address,json=localAddress,proto3" json:"local_address,omitempty"`
 	// A public IPv6 address of a peer that is connected through IPv4.
 	Ipv6Address []byte `protobuf:"bytes,5,opt,name=ipv6_address,json=ipv6Address,proto3" json:"ipv6_address,omitempty"`
-	// Always set. Without it, a tracker of protocol version 0 suppresses jumps of the generation for 30 days.
-	CountsGenerations bool `protobuf:"varint,6,opt,name=counts_generations,json=countsGenerations,proto3" json:"counts_generations,omitempty"`
 	// The peer has lost its previous connection to a tracker.
 	IsReconnection bool `protobuf:"varint,7,opt,name=is_reconnection,json=isReconnection,proto3" json:"is_reconnection,omitempty"`
 	// The proof of the site name for local_address, or 0. The peer then also accepts contacts with proofs.
@@ -479,13 +477,6 @@ func (x *Profile) GetIpv6Address() []byte {
 		return x.Ipv6Address
 	}
 	return nil
-}
-
-func (x *Profile) GetCountsGenerations() bool {
-	if x != nil {
-		return x.CountsGenerations
-	}
-	return false
 }
 
 func (x *Profile) GetIsReconnection() bool {
@@ -1909,20 +1900,19 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"from_peers\x18\x01 \x01(\x04R\tfromPeers\x12!\n" +
 	"\ffrom_mirrors\x18\x02 \x01(\x04R\vfromMirrors\x12\x1f\n" +
 	"\vfrom_origin\x18\x03 \x01(\x04R\n" +
-	"fromOrigin\"\xeb\x02\n" +
+	"fromOrigin\"\xc2\x02\n" +
 	"\aProfile\x12\x1f\n" +
 	"\vlisten_port\x18\x01 \x01(\rR\n" +
 	"listenPort\x12\x18\n" +
 	"\asharing\x18\x02 \x01(\rR\asharing\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12#\n" +
 	"\rlocal_address\x18\x04 \x01(\fR\flocalAddress\x12!\n" +
-	"\fipv6_address\x18\x05 \x01(\fR\vipv6Address\x12-\n" +
-	"\x12counts_generations\x18\x06 \x01(\bR\x11countsGenerations\x12'\n" +
+	"\fipv6_address\x18\x05 \x01(\fR\vipv6Address\x12'\n" +
 	"\x0fis_reconnection\x18\a \x01(\bR\x0eisReconnection\x12\x1d\n" +
 	"\n" +
 	"site_proof\x18\r \x01(\x06R\tsiteProof\x12#\n" +
 	"\rsite_networks\x18\x0e \x03(\fR\fsiteNetworks\x12)\n" +
-	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\"M\n" +
+	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersionJ\x04\b\x06\x10\a\"M\n" +
 	"\x06Report\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\fR\fstateVersion\x12\x1e\n" +
 	"\n" +
