@@ -23,13 +23,17 @@ type RetrySchedule struct {
 
 // RefuseRequest sends an empty 503 with the header Retry-After.
 func (s *RetrySchedule) RefuseRequest(writer http.ResponseWriter) {
+	writer.Header().Set("Retry-After", strconv.Itoa(s.reserveDelaySeconds()))
+	writer.WriteHeader(http.StatusServiceUnavailable)
+}
+
+func (s *RetrySchedule) reserveDelaySeconds() int {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	now := time.Now()
 	delay := min(max(s.lastRetryAt.Sub(now), 0)+time.Second/retryRate, MaxRetryAfter)
 	s.lastRetryAt = now.Add(delay)
-	s.mutex.Unlock()
-	writer.Header().Set("Retry-After", strconv.Itoa(int((delay+time.Second-1)/time.Second)))
-	writer.WriteHeader(http.StatusServiceUnavailable)
+	return int((delay + time.Second - 1) / time.Second)
 }
 
 // ParseRetryAfter returns the delay that a Retry-After value requests, or zero if it is invalid.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -63,19 +64,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 
 	logger := cmp.Or(config.Logger, slog.Default())
 	acceptor := newAcceptor(config)
-	for {
-		socket, err := listener.Accept()
-		switch {
-		case err == nil:
-		case ctx.Err() != nil:
-			return nil
-		case errors.Is(err, net.ErrClosed):
-			return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
-		default:
-			logger.Warn("accept failed", "address", listener.Addr(), "error", err)
-			time.Sleep(acceptRetryDelay)
-			continue
-		}
+	err := acceptSockets(listener, logger, func(socket net.Conn) {
 		refuseSocket := func(cause error) {
 			socket.Close()
 			logger.Debug("refused connection", "error", cause)
@@ -84,7 +73,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 			func() { socket.Close() })
 		if err != nil {
 			refuseSocket(err)
-			continue
+			return
 		}
 		handlers.Go(func() {
 			conn, err := acceptor.authenticateSocket(ctx, socket, slot)
@@ -95,6 +84,26 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 			// A new goroutine, because the handshake has grown this one's stack.
 			handlers.Go(func() { config.Handle(conn) })
 		})
+	})
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// acceptSockets calls handleSocket for each connection until listener is closed, and returns that error.
+func acceptSockets(listener net.Listener, logger *slog.Logger, handleSocket func(net.Conn)) error {
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			handleSocket(socket)
+		case errors.Is(err, net.ErrClosed), errors.Is(err, syscall.EINVAL): // EINVAL follows a shutdown.
+			return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
+		default:
+			logger.Warn("accept failed", "address", listener.Addr(), "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"syscall"
 	"time"
@@ -15,6 +16,7 @@ const (
 	tlsHandshakeRecordType = 0x16
 	firstByteTimeout       = 10 * time.Second
 	// At maxUnroutedCount connections that no server has accepted, a new one replaces one older than minUnroutedTime.
+	// That limit is at most a 16th of the file descriptors.
 	maxUnroutedCount = 4096
 	minUnroutedTime  = time.Second
 )
@@ -42,21 +44,16 @@ func SplitListener(listener net.Listener) (tlsListener, httpListener net.Listene
 }
 
 func routeConnections(ctx context.Context, listener net.Listener, tlsSockets, httpSockets chan<- net.Conn) {
-	limiter := NewEvictingLimiter(maxUnroutedCount, maxUnroutedCount, minUnroutedTime)
-	for {
-		socket, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil {
-			time.Sleep(acceptRetryDelay)
-			continue
-		}
+	maxCount := min(ReadDescriptorLimit()/16, maxUnroutedCount)
+	limiter := NewEvictingLimiter(maxCount, maxCount, minUnroutedTime)
+	// The servers report the end of their listeners.
+	_ = acceptSockets(listener, slog.Default(), func(socket net.Conn) {
 		socketContext, cancel := context.WithCancel(ctx)
 		slot, err := limiter.WaitForSlot(ctx, convertAddress(socket.RemoteAddr()).Addr(), cancel)
 		if err != nil {
 			cancel()
 			socket.Close()
-			continue
+			return
 		}
 		go func() {
 			defer cancel()
@@ -76,7 +73,7 @@ func routeConnections(ctx context.Context, listener net.Listener, tlsSockets, ht
 				socket.Close()
 			}
 		}()
-	}
+	})
 }
 
 // peekFirstByte leaves the byte in the socket. It returns zero at the end of the stream.

@@ -98,6 +98,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			return context.WithValue(ctx, connectionContextKey{}, connection)
 		},
 	}
+	listener = transport.DeferLateConnections(listener, config.Logger, nil)
 	return service.ServeHTTP(
 		ctx,
 		server,

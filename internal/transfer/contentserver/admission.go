@@ -5,9 +5,11 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"strings"
 	"sync"
 	"time"
 
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
 )
 
@@ -74,6 +76,15 @@ func (t *connectionTable) handleStateChange(connection net.Conn, state http.Conn
 	if slot, wasAdmitted := t.slots.LoadAndDelete(connection); wasAdmitted {
 		slot.(*transport.Slot).Release()
 	}
+}
+
+// isControlRequest reports whether requestPrefix asks for the state, a session or replication, and not for a file.
+func (s *Server) isControlRequest(requestPrefix []byte) bool {
+	_, target, _ := strings.Cut(string(requestPrefix), " /")
+	if end := strings.IndexAny(target, " ?"); end >= 0 {
+		target = target[:end]
+	}
+	return s.config.Handlers[target] != nil || target == index.StatePath || target == index.WithdrawnPath
 }
 
 // serveTransfer answers a request for a file within the transfer limits, and refuses it beyond them.

@@ -115,8 +115,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			writer.Header().Set("Cache-Control", "no-cache")
 			s.sendContent(writer, request, time.Time{}, bytes.NewReader(s.config.ReadState().Roster.EncodeWithdrawn()))
 		default:
-			s.config.ConfirmWithdrawals(request.Context())
-			s.serveTransfer(writer, request, requestPath)
+			// net/http cancels the request's context at a half-close, after which the client still reads.
+			if s.config.ConfirmWithdrawals(ctx); ctx.Err() != nil {
+				panic(http.ErrAbortHandler)
+			}
+			s.serveTransfer(writer, request.WithContext(context.WithoutCancel(request.Context())), requestPath)
 		}
 	}
 	connections := newConnectionTable(proxies)
@@ -124,6 +127,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		Handler:     http.HandlerFunc(handler),
 		ConnContext: connections.admitConnection, ConnState: connections.handleStateChange,
 	}
+	listener = transport.DeferLateConnections(listener, s.config.Logger, s.isControlRequest)
 	return service.ServeHTTP(ctx, server, listener)
 }
 
