@@ -24,9 +24,9 @@ const (
 // canceled. It then cancels the request contexts, waits up to shutdownTimeout
 // for the handlers, closes every connection and returns nil.
 func ServeHTTP(ctx context.Context, server *http.Server, listener net.Listener) error {
-	ctx, cancel := context.WithCancel(ctx)
+	requestContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	server.BaseContext = func(net.Listener) context.Context { return ctx }
+	server.BaseContext = func(net.Listener) context.Context { return requestContext }
 	server.MaxHeaderBytes = MaxHeaderSize
 	server.ReadHeaderTimeout = readHeaderTimeout
 	// This also limits the wait for a request body. net/http clears the deadline at the body's end and in Hijack.
@@ -38,7 +38,10 @@ func ServeHTTP(ctx context.Context, server *http.Server, listener net.Listener) 
 	go func() { serveResult <- server.Serve(listener) }()
 	select {
 	case err := <-serveResult:
-		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
+		if ctx.Err() == nil {
+			return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
+		}
+		serveResult <- err // The cancellation has failed an Accept that waited for a connection slot.
 	case <-ctx.Done():
 	}
 	shutdownContext, cancelShutdown := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)

@@ -49,3 +49,15 @@ func TestClientsThatNeverReadCannotLockOthersOut(t *testing.T) {
 		client.expectResponse(200, []byte{1})
 	}
 }
+
+// Serve must return nil, which the cleanup of startGateway checks. Only some attempts reach the race.
+func TestGatewayStopsWithoutErrorWhileAClientWaitsForASlot(t *testing.T) {
+	for range 50 {
+		t.Run("", func(t *testing.T) {
+			address := startGateway(t, &fakeArchive{}, Config{connectionLimit: 1})
+			dialGateway(t, address)
+			dialGateway(t, address)
+			time.Sleep(5 * time.Millisecond)
+		})
+	}
+}
