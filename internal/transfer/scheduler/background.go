@@ -25,7 +25,7 @@ func (s *Scheduler) isBackground(d *download) bool {
 // reportsBackground returns the class of d that n is told. A relay has that of its most urgent subscriber, and so
 // does a download at a content server. Between downloaders, an inherited class would circulate and never end.
 func (s *Scheduler) reportsBackground(n *neighbor, d *download) bool {
-	inheritsClass := d.relay.active || n.kind == contentServerNeighbor
+	inheritsClass := d.relay.active && !d.isSeed() || n.kind == contentServerNeighbor
 	return s.isBackground(d) && (!inheritsClass || d.countAwaitingSubscribers() == 0)
 }
 

@@ -125,7 +125,7 @@ func (s *Scheduler) selectCache(r *cacheRequest) (best *neighbor) {
 		}
 		score := (n.uploadRate + s.scale.medianUplink) * (1 + s.Random.Float64())
 		if !n.isReachable {
-			score *= unreachableCacheFactor
+			score *= kUnreach
 		}
 		if score > bestScore {
 			best, bestScore = n, score

@@ -36,6 +36,7 @@ func validateMessage(message *sessionpb.Message) error {
 		progress.SubscriberCount = min(progress.SubscriberCount, maxNeighbors)
 	}
 	message.RelayKeys = message.RelayKeys[:min(len(message.RelayKeys), maxRelays)]
+	message.SeedKeys = message.SeedKeys[:min(len(message.SeedKeys), maxRelays)]
 	message.Urgency = min(message.Urgency, maxEncodedPriority)
 	message.UploadRate = min(message.UploadRate, maxUploadRate>>10)
 	message.UpgradeSize = min(message.UpgradeSize, index.MaxBlobSize>>10)

@@ -85,6 +85,7 @@ type download struct {
 	relay         relayState
 	locality      localityState
 	relayRequests relayRequests
+	seedRequests  relayRequests
 	background    backgroundState
 	level         sourceLevel
 }
@@ -107,6 +108,9 @@ func (s *Scheduler) StartDownload(description Download) {
 	d.relay.active, d.ended = description.Relay, false
 	d.isIndex, d.demand = description.IsIndex || !d.Key.IsNumbered(), description.Demand
 	s.demandOrder = nil
+	if d.isSeed() && kPeers > 0 {
+		d.relay.sources = downloaderSources
+	}
 	if !d.relay.active {
 		s.downlink.recordStart(s.now)
 	}
@@ -329,6 +333,7 @@ func (s *Scheduler) maintainDownloads() {
 		if d.relay.active {
 			s.maintainRelay(d)
 		} else if d.locality.isFetcher {
+			s.requestSeeds(d)
 			s.requestRelay(d)
 		}
 		s.reclaimDelegations(d)

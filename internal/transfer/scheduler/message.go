@@ -55,6 +55,9 @@ func (s *Scheduler) applyMessage(n *neighbor, message *sessionpb.Message) error 
 	for _, key := range message.RelayKeys {
 		s.handleRelayRequest(n, index.BlobKey(key))
 	}
+	for _, key := range message.SeedKeys {
+		s.handleSeedRequest(n, index.BlobKey(key))
+	}
 	for _, key := range message.MissingKeys {
 		if d := s.downloads.get(index.BlobKey(key)); d != nil && n.kind == contentServerNeighbor {
 			s.handleMissingKey(n.contentServer, d)

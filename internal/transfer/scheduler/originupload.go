@@ -34,9 +34,10 @@ const (
 type originBlobState struct {
 	// covered holds the pieces that are reserved by an offer, or were sent and are probably still in the swarm.
 	// A subscriber's claim never adds a piece that the origin has not sent.
-	covered   bitset.BitSet
-	updatedAt time.Duration
-	isStale   bool
+	covered            bitset.BitSet
+	updatedAt          time.Duration
+	isStale            bool
+	isSeedLimitReached bool
 }
 
 // sentRecord describes the origin's recent uploads of one blob. It outlives the blob's subscriptions.
@@ -83,6 +84,7 @@ func (s *Scheduler) forgetOriginUploads(sub *subscription) {
 func (s *Scheduler) limitFirstCopies(b *blobState) {
 	if record := s.sentRecords[b.Key]; record != nil && record.copyCount > b.pieceCount+b.pieceCount/8 {
 		b.origin.covered.InPlaceUnion(&record.pieces)
+		b.origin.isSeedLimitReached = float64(record.copyCount) >= kBudget*float64(b.pieceCount)
 	}
 }
 
@@ -92,7 +94,9 @@ func (sub *subscription) countUncoveredPieces() int {
 }
 
 // isResending reports whether the origin would offer sub pieces that it has sent before.
-func isResending(sub *subscription) bool { return sub.asksForResend && sub.countUncoveredPieces() == 0 }
+func isResending(sub *subscription) bool {
+	return (sub.asksForResend || sub.isSeed && !sub.blob.origin.isSeedLimitReached) && sub.countUncoveredPieces() == 0
+}
 
 // computeOriginPriority ranks index updates first. Popular blobs follow, because they need the
 // most forwarding, and then small ones. Fast uplinks get first copies first. Second copies come last.

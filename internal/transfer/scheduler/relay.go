@@ -108,6 +108,9 @@ func (s *Scheduler) admitRelayPiece(d *download, pieceIndex int) bool {
 	if d.isCaching() {
 		return d.request.answered && s.lacksSources(d, targetSourceCount) && s.downlink.awaitedBytes == 0
 	}
+	if d.isSeed() {
+		return s.admitSeedPiece(d, pieceIndex)
+	}
 	if !d.shouldRelayPiece(pieceIndex) {
 		return false
 	} else if d.isNATBlocked() {

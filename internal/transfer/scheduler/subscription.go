@@ -38,6 +38,8 @@ type blobState struct {
 	// isMirrorMiss is set at the origin once a subscriber has not found the blob at the mirrors.
 	isMirrorMiss bool
 	origin       originBlobState
+	// isSeedRequested is set once a subscriber has asked this node to be a seed of the blob.
+	isSeedRequested bool
 }
 
 func (b *blobState) describe(blob index.Blob) {
@@ -75,8 +77,8 @@ type subscription struct {
 	isOfferable  bool    // listed in neighbor.offerable
 	removed      bool
 	// The next four fields repeat the subscriber's last progress report.
-	isRelay, isNATBlocked, isBackground bool
-	localRole                           sessionpb.LocalRole
+	isRelay, isSeed, isNATBlocked, isBackground bool
+	localRole                                   sessionpb.LocalRole
 	// asksForResend is set at the origin if no peer supplies the subscriber.
 	asksForResend bool
 	// originCopyCount is the subscriber's part of the origin's sentRecord.
@@ -235,9 +237,9 @@ func (s *Scheduler) applyProgress(sub *subscription, progress *sessionpb.Progres
 		sub.blob.countSubscriber(1)
 	}
 	sub.isRelay, sub.isNATBlocked, sub.localRole = progress.Relay, progress.Isolated, progress.LocalRole
-	sub.isBackground = progress.Background
+	sub.isBackground, sub.isSeed = progress.Background, progress.Seed
 	d := sub.blob.download
-	if sub.isRelay && d != nil &&
+	if sub.isRelay && d != nil && (d.relay.active || !sub.isSeed) &&
 		(d.relay.active || (int(progress.SubscriberCount) < minRelayFanOut && !sub.isNATBlocked)) {
 		s.removeSubscription(sub)
 		return

@@ -121,7 +121,9 @@ type Message struct {
 	UpgradeSize uint64 `protobuf:"varint,17,opt,name=upgrade_size,json=upgradeSize,proto3" json:"upgrade_size,omitempty"`
 	// The sender shares its uplink with many peers, so the receiver should subscribe only to blobs
 	// that others cannot supply. Absent if unchanged.
-	SiteMember    *bool `protobuf:"varint,24,opt,name=site_member,json=siteMember,proto3,oneof" json:"site_member,omitempty"`
+	SiteMember *bool `protobuf:"varint,24,opt,name=site_member,json=siteMember,proto3,oneof" json:"site_member,omitempty"`
+	// Blobs for which the sender asks the receiver to be a seed: a relay that also takes second copies from the origin.
+	SeedKeys      []uint64 `protobuf:"varint,25,rep,packed,name=seed_keys,json=seedKeys,proto3" json:"seed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,13 @@ func (x *Message) GetSiteMember() bool {
 	return false
 }
 
+func (x *Message) GetSeedKeys() []uint64 {
+	if x != nil {
+		return x.SeedKeys
+	}
+	return nil
+}
+
 // Delegation passes a part of the sender's fetch lease to the receiver.
 type Delegation struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -440,6 +449,8 @@ type Progress struct {
 	MirrorMiss bool `protobuf:"varint,9,opt,name=mirror_miss,json=mirrorMiss,proto3" json:"mirror_miss,omitempty"`
 	// No client waits for the blob, so the sender is served after all subscribers for which one does.
 	Background bool `protobuf:"varint,10,opt,name=background,proto3" json:"background,omitempty"`
+	// The sender relays the blob as a seed. The origin offers it second copies, up to a limit.
+	Seed bool `protobuf:"varint,11,opt,name=seed,proto3" json:"seed,omitempty"`
 	// For a neighbor on the LAN.
 	LocalRole     LocalRole `protobuf:"varint,14,opt,name=local_role,json=localRole,proto3,enum=pkgswarm.session.LocalRole" json:"local_role,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -535,6 +546,13 @@ func (x *Progress) GetMirrorMiss() bool {
 func (x *Progress) GetBackground() bool {
 	if x != nil {
 		return x.Background
+	}
+	return false
+}
+
+func (x *Progress) GetSeed() bool {
+	if x != nil {
+		return x.Seed
 	}
 	return false
 }
@@ -845,7 +863,7 @@ var File_sessionpb_session_proto protoreflect.FileDescriptor
 
 const file_sessionpb_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xf1\x06\n" +
+	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\x8e\a\n" +
 	"\aMessage\x12+\n" +
 	"\x11unsubscribed_keys\x18\x01 \x03(\x04R\x10unsubscribedKeys\x12'\n" +
 	"\x0fsubscribed_keys\x18\x02 \x03(\x04R\x0esubscribedKeys\x126\n" +
@@ -872,7 +890,8 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\vdelegations\x18\x10 \x03(\v2\x1c.pkgswarm.session.DelegationR\vdelegations\x12!\n" +
 	"\fupgrade_size\x18\x11 \x01(\x04R\vupgradeSize\x12$\n" +
 	"\vsite_member\x18\x18 \x01(\bH\x00R\n" +
-	"siteMember\x88\x01\x01B\x0e\n" +
+	"siteMember\x88\x01\x01\x12\x1b\n" +
+	"\tseed_keys\x18\x19 \x03(\x04R\bseedKeysB\x0e\n" +
 	"\f_site_memberJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\\\n" +
 	"\n" +
 	"Delegation\x12\x10\n" +
@@ -883,7 +902,7 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\bPieceSet\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\rR\n" +
 	"byteOffset\x12\x16\n" +
-	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xe8\x02\n" +
+	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xfc\x02\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x126\n" +
 	"\bexcluded\x18\x02 \x01(\v2\x1a.pkgswarm.session.PieceSetR\bexcluded\x12)\n" +
@@ -897,7 +916,8 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\n" +
 	"background\x18\n" +
 	" \x01(\bR\n" +
-	"background\x12:\n" +
+	"background\x12\x12\n" +
+	"\x04seed\x18\v \x01(\bR\x04seed\x12:\n" +
 	"\n" +
 	"local_role\x18\x0e \x01(\x0e2\x1b.pkgswarm.session.LocalRoleR\tlocalRoleJ\x04\b\x03\x10\x04\"\x86\x01\n" +
 	"\x05Offer\x12\x16\n" +
