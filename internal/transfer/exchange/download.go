@@ -49,6 +49,8 @@ type download struct {
 	hasSlot bool
 	// isScheduled is set once the scheduler has the download. A relay stays scheduled while it waits for a slot.
 	isScheduled bool
+	// exceedsCacheLimit is set for a relay that acquireForCache has refused.
+	exceedsCacheLimit bool
 	// serverErr is the result of the last server request.
 	serverErr  error
 	lastResort mirror.LastResort
@@ -196,11 +198,12 @@ func (e *Exchange) acquireRelay(key index.BlobKey, isCached bool) {
 	if !isFound {
 		return
 	}
-	acquire := e.config.Store.AcquireForRelay
-	if isCached {
-		acquire = e.acquireForCache
+	// Any relay may continue as a cached copy, so each is checked against that limit.
+	file, err := e.acquireForCache(location.Blob)
+	exceedsCacheLimit := errors.Is(err, store.ErrNoSpace)
+	if exceedsCacheLimit && !isCached {
+		file, err = e.config.Store.AcquireForRelay(location.Blob)
 	}
-	file, err := acquire(location.Blob)
 	if err != nil {
 		return
 	}
@@ -208,6 +211,7 @@ func (e *Exchange) acquireRelay(key index.BlobKey, isCached bool) {
 		if !e.scheduler.CanRelay() {
 			e.workers.Go(file.Release)
 		} else if d, isNew := e.addDownload(location, file); isNew {
+			d.exceedsCacheLimit = exceedsCacheLimit
 			e.scheduleDownload(d)
 		}
 	})
@@ -251,7 +255,7 @@ func (e *Exchange) scheduleDownload(d *download) {
 	e.scheduler.StartDownload(scheduler.Download{
 		Blob: d.location.Blob, Stored: &stored, IsRetired: d.location.IsRetired,
 		HasPieceHashes: d.file.HasPieceHashes(), Relay: len(d.waiters) == 0,
-		IsIndex: d.isIndex(), Demand: e.slots.selectDemand(d),
+		ExceedsCacheLimit: d.exceedsCacheLimit, IsIndex: d.isIndex(), Demand: e.slots.selectDemand(d),
 	})
 	for firstIndex, endIndex := range iterateRuns(e.reservations[d.location.Key]) {
 		e.scheduler.ReservePieces(d.location.Key, firstIndex, endIndex)

@@ -46,3 +46,20 @@ func TestIncompleteCachedCopiesCountTowardTheirLimit(t *testing.T) {
 		t.Errorf("acquired copies: expected %d, actual %d", expectedCount, actual)
 	}
 }
+
+func TestRelayIsCheckedAgainstTheLimitOfCachedCopies(t *testing.T) {
+	for size, expected := range map[int64]bool{1000: false, maxCachedBytes + 1: true} {
+		node, blob := startNode(t, false, ""), storetest.GenerateBlob(1, 1000).Blob
+		blob.Size = size
+		node.config.ResolveKey = func(index.BlobKey) (index.Location, bool) { return index.Location{Blob: blob}, true }
+		// The loop waits until both events are queued, so the relay cannot end between them.
+		queued, results := make(chan struct{}), make(chan bool, 1)
+		node.postEvent(func() { <-queued })
+		node.acquireRelay(blob.Key, false)
+		node.postEvent(func() { results <- node.downloads[blob.Key].exceedsCacheLimit })
+		close(queued)
+		if actual := <-results; actual != expected {
+			t.Errorf("relay of %d bytes: expected exceedsCacheLimit %v, actual %v", size, expected, actual)
+		}
+	}
+}

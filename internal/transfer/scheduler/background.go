@@ -24,8 +24,9 @@ func (s *Scheduler) isBackground(d *download) bool {
 
 // reportsBackground returns the class of d that n is told. A relay has that of its most urgent subscriber, and so
 // does a download at a content server. Between downloaders, an inherited class would circulate and never end.
+// A seed has the origin, so it takes only the idle capacity of peers.
 func (s *Scheduler) reportsBackground(n *neighbor, d *download) bool {
-	inheritsClass := d.relay.active && !d.isSeed() || n.kind == contentServerNeighbor
+	inheritsClass := (d.relay.active && !d.relay.isSeed) || n.kind == contentServerNeighbor
 	return s.isBackground(d) && (!inheritsClass || d.countAwaitingSubscribers() == 0)
 }
 

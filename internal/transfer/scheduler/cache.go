@@ -59,9 +59,13 @@ func (s *Scheduler) detectPopularFile() {
 // isCaching reports whether d is a relay without subscribers, which takes every piece from peers.
 func (d *download) isCaching() bool { return d.relay.active && len(d.subscriptions) == 0 }
 
+func (s *Scheduler) shouldCache(d *download) bool {
+	return !d.relay.exceedsCacheLimit && s.lacksSources(d, targetSourceCount)
+}
+
 // maintainCaching reports whether the relay d continues without subscribers.
 func (s *Scheduler) maintainCaching(d *download) bool {
-	if !d.isCaching() || !s.lacksSources(d, targetSourceCount) {
+	if !d.isCaching() || !s.shouldCache(d) {
 		d.relay.isSubscribedAsCache = false
 		return false
 	}
@@ -125,7 +129,7 @@ func (s *Scheduler) selectCache(r *cacheRequest) (best *neighbor) {
 		}
 		score := (n.uploadRate + s.scale.medianUplink) * (1 + s.Random.Float64())
 		if !n.isReachable {
-			score *= kUnreach
+			score *= unreachableCacheFactor
 		}
 		if score > bestScore {
 			best, bestScore = n, score

@@ -29,6 +29,8 @@ type Download struct {
 	HasPieceHashes bool
 	// Relay is set if the blob is fetched only to forward it.
 	Relay bool
+	// ExceedsCacheLimit is set for a relay that must end with its subscribers, because its blob may not be cached.
+	ExceedsCacheLimit bool
 	// IsRetired is set if no current path has the blob, so that the mirrors have usually deleted it.
 	IsRetired bool
 	// IsIndex is set for a piece index object, an apt index or a patch of one. It never waits behind packages.
@@ -85,7 +87,7 @@ type download struct {
 	relay         relayState
 	locality      localityState
 	relayRequests relayRequests
-	seedRequests  relayRequests
+	seeds         seedUse
 	background    backgroundState
 	level         sourceLevel
 }
@@ -106,11 +108,10 @@ func (s *Scheduler) StartDownload(description Download) {
 		s.countDownload(d, -1)
 	}
 	d.relay.active, d.ended = description.Relay, false
+	d.relay.exceedsCacheLimit = description.ExceedsCacheLimit
+	d.startSeed()
 	d.isIndex, d.demand = description.IsIndex || !d.Key.IsNumbered(), description.Demand
 	s.demandOrder = nil
-	if d.isSeed() && kPeers > 0 {
-		d.relay.sources = downloaderSources
-	}
 	if !d.relay.active {
 		s.downlink.recordStart(s.now)
 	}
@@ -333,7 +334,7 @@ func (s *Scheduler) maintainDownloads() {
 		if d.relay.active {
 			s.maintainRelay(d)
 		} else if d.locality.isFetcher {
-			s.requestSeeds(d)
+			s.maintainSeeds(d)
 			s.requestRelay(d)
 		}
 		s.reclaimDelegations(d)

@@ -39,6 +39,10 @@ func (s *Scheduler) admitFirstCopy(d *download, pieceIndex int) bool {
 	if len(d.subscriptions) == 0 {
 		return !d.relay.active
 	}
+	if d.relay.active && d.countCopies(pieceIndex) == len(d.subscriptions) {
+		// The subscribers have the piece from a mirror, of which the origin knows nothing.
+		return false
+	}
 	backlog := 0
 	s.firstCopies = slices.DeleteFunc(s.firstCopies, func(c firstCopy) bool {
 		if c.download.ended || s.now-c.acceptedAt > firstCopyTimeout {

@@ -60,7 +60,7 @@ func (s *Scheduler) allowsOriginSession(d *download) bool {
 
 func (s *Scheduler) grantOriginAccess(d *download) {
 	d.servers.replacesMirrors = false
-	if !d.hasOriginAccess() && !d.isCaching() && s.allowsOriginSession(d) {
+	if !d.hasOriginAccess() && !d.isCaching() && !d.relay.hasLeftOrigin && s.allowsOriginSession(d) {
 		s.assignContentServer(d)
 	}
 }
@@ -96,13 +96,13 @@ func (s *Scheduler) maintainOriginSession(d *download) {
 // declinesAvailablePieces reports whether n is a content server from which d takes no piece that a neighbor has.
 // The first copy of such a piece may have come from a mirror, of which the server knows nothing.
 func (s *Scheduler) declinesAvailablePieces(n *neighbor, d *download) bool {
-	return n.kind == contentServerNeighbor && !d.servers.asksForResend && !d.relay.active && !s.asksForSeedCopy(d) &&
+	return n.kind == contentServerNeighbor && !d.servers.asksForResend && !d.relay.active &&
 		s.isSpreading(d) && s.now-d.progressAt < stallThreshold
 }
 
 // wouldOutlastSwarm reports whether d and a few other downloads would keep exchanging pieces long after all others.
 func (s *Scheduler) wouldOutlastSwarm(d *download) bool {
-	return s.now-d.startedAt > stallThreshold && (kNoOut == 0 || !d.hasSeeds()) &&
+	return s.now-d.startedAt > stallThreshold && !d.seeds.isSupplied &&
 		pacer.ComputeTransferTime(d.countNetworkBytes(), d.rate.Read(s.now)) > maxExchangeTime &&
 		s.countDownloadingNeighbors() < minRelayFanOut
 }
@@ -117,14 +117,8 @@ func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int, budget acceptB
 	if s.shouldDeclineFirstCopies(d) {
 		return false
 	}
-	if d.isSeed() {
+	if d.relay.isSeed {
 		return s.admitSeedPiece(d, pieceIndex)
-	}
-	if !budget.hasPieceSet && s.asksForSeedCopy(d) && (kDirect > 1 || s.admitSeedPiece(d, pieceIndex)) {
-		return true
-	}
-	if kNoFirst > 0 && d.hasSeeds() {
-		return d.needsOriginResend() || kNoFirst < 2 && s.admitFirstCopy(d, pieceIndex)
 	}
 	// A few downloaders forward slowly, and a piece that has not left the origin is lost with it.
 	return d.needsOriginResend() || s.admitFirstCopy(d, pieceIndex) ||

@@ -34,18 +34,20 @@ const (
 type originBlobState struct {
 	// covered holds the pieces that are reserved by an offer, or were sent and are probably still in the swarm.
 	// A subscriber's claim never adds a piece that the origin has not sent.
-	covered            bitset.BitSet
-	updatedAt          time.Duration
-	isStale            bool
-	isSeedLimitReached bool
+	covered   bitset.BitSet
+	updatedAt time.Duration
+	isStale   bool
+	// isSeedBudgetSpent repeats seedBudget.isSpent.
+	isSeedBudgetSpent bool
 }
 
 // sentRecord describes the origin's recent uploads of one blob. It outlives the blob's subscriptions.
 type sentRecord struct {
 	pieces bitset.BitSet
 	// copyCount counts a piece as often as it was sent.
-	copyCount int
-	updatedAt time.Duration
+	copyCount  int
+	seedBudget seedBudget
+	updatedAt  time.Duration
 }
 
 func (s *Scheduler) recordOriginUpload(sub *subscription, pieceIndex int) {
@@ -62,6 +64,7 @@ func (s *Scheduler) recordOriginUpload(sub *subscription, pieceIndex int) {
 		s.sentRecords[b.Key] = record
 	}
 	record.pieces.Set(uint(pieceIndex))
+	record.seedBudget.recordUpload(sub)
 	record.updatedAt = s.now
 	// A copy for the only downloader, which may leave, must not use up the first copy of later ones.
 	if !sub.asksForResend || len(b.subscriptions) > 1 {
@@ -80,11 +83,12 @@ func (s *Scheduler) forgetOriginUploads(sub *subscription) {
 }
 
 // limitFirstCopies ends the repetition of pieces once the origin has sent 9/8
-// of the blob. Sent pieces then go only to subscribers that ask for a resend.
+// of the blob. Sent pieces then go only to subscribers that ask for a resend, and to seeds within their budget.
 func (s *Scheduler) limitFirstCopies(b *blobState) {
-	if record := s.sentRecords[b.Key]; record != nil && record.copyCount > b.pieceCount+b.pieceCount/8 {
+	record := s.sentRecords[b.Key]
+	b.origin.isSeedBudgetSpent = record != nil && record.seedBudget.isSpent(b.pieceCount)
+	if record != nil && record.copyCount > b.pieceCount+b.pieceCount/8 {
 		b.origin.covered.InPlaceUnion(&record.pieces)
-		b.origin.isSeedLimitReached = float64(record.copyCount) >= kBudget*float64(b.pieceCount)
 	}
 }
 
@@ -95,7 +99,7 @@ func (sub *subscription) countUncoveredPieces() int {
 
 // isResending reports whether the origin would offer sub pieces that it has sent before.
 func isResending(sub *subscription) bool {
-	return (sub.asksForResend || sub.isSeed && !sub.blob.origin.isSeedLimitReached) && sub.countUncoveredPieces() == 0
+	return (sub.asksForResend || (sub.isSeed && !sub.blob.origin.isSeedBudgetSpent)) && sub.countUncoveredPieces() == 0
 }
 
 // computeOriginPriority ranks index updates first. Popular blobs follow, because they need the

@@ -24,6 +24,10 @@ const (
 type relayState struct {
 	active  bool
 	sources relaySources
+	// isSeed is set while the relay follows the rules of seed.go, and hasLeftOrigin afterward.
+	isSeed, hasLeftOrigin bool
+	// exceedsCacheLimit repeats the [Download].
+	exceedsCacheLimit bool
 	// offeredAt is when the relay last offered a piece.
 	offeredAt time.Duration
 	// isSubscribedAsCache is set from the first maintenance without a subscriber until the next one with one.
@@ -68,6 +72,7 @@ func (s *Scheduler) maintainRelay(d *download) {
 			s.removeSubscription(sub)
 		}
 	}
+	s.maintainSeedRole(d)
 	isNeeded := s.maintainCaching(d) || len(d.subscriptions) > 0
 	if !isNeeded || s.uploadLimit.isRestricted() || s.now-max(d.progressAt, d.relay.offeredAt) > relayIdleTimeout {
 		s.endDownload(d, ErrRelayIdle)
@@ -106,9 +111,9 @@ func (s *Scheduler) computeRelayPriority(d *download) time.Duration {
 // admitRelayPiece reports whether the relay d accepts a piece from a peer.
 func (s *Scheduler) admitRelayPiece(d *download, pieceIndex int) bool {
 	if d.isCaching() {
-		return d.request.answered && s.lacksSources(d, targetSourceCount) && s.downlink.awaitedBytes == 0
+		return d.request.answered && s.shouldCache(d) && s.downlink.awaitedBytes == 0
 	}
-	if d.isSeed() {
+	if d.relay.isSeed {
 		return s.admitSeedPiece(d, pieceIndex)
 	}
 	if !d.shouldRelayPiece(pieceIndex) {

@@ -55,13 +55,10 @@ func (s *Scheduler) reportStarvation(d *download) {
 func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 	progress := &sessionpb.Progress{
 		Key: uint64(d.Key), Relay: d.relay.active, Isolated: d.isNATBlocked(), LocalRole: s.selectLocalRole(n, d),
-		Background: s.reportsBackground(n, d), Seed: s.asksForSeedCopy(d),
+		Background: s.reportsBackground(n, d), Seed: d.relay.isSeed,
 	}
 	if scarcity := s.computeDownloadPriority(d); scarcity > 0 {
 		progress.Scarcity = encodePriority(scarcity)
-	}
-	if kLow > 0 && n.kind == RemoteNeighbor && d.hasSeeds() {
-		progress.Scarcity = encodePriority(priorityUnit)
 	}
 	if n.kind == contentServerNeighbor || d.relay.active {
 		progress.SubscriberCount = uint32(d.peakSubscriberCount)

@@ -38,7 +38,7 @@ type blobState struct {
 	// isMirrorMiss is set at the origin once a subscriber has not found the blob at the mirrors.
 	isMirrorMiss bool
 	origin       originBlobState
-	// isSeedRequested is set once a subscriber has asked this node to be a seed of the blob.
+	// isSeedRequested is set from a subscriber's request for a seed until the relay starts.
 	isSeedRequested bool
 }
 
@@ -76,13 +76,15 @@ type subscription struct {
 	offerRank    float64 // sort key of offerPieces
 	isOfferable  bool    // listed in neighbor.offerable
 	removed      bool
-	// The next four fields repeat the subscriber's last progress report.
+	// The next five fields repeat the subscriber's last progress report.
 	isRelay, isSeed, isNATBlocked, isBackground bool
 	localRole                                   sessionpb.LocalRole
 	// asksForResend is set at the origin if no peer supplies the subscriber.
 	asksForResend bool
 	// originCopyCount is the subscriber's part of the origin's sentRecord.
 	originCopyCount int
+	// sentCount is its part of the seedBudget.
+	sentCount int
 }
 
 func (sub *subscription) markOfferable() {
@@ -130,9 +132,9 @@ func (b *blobState) isScarce(pieceIndex int) bool {
 	return b.countCopies(pieceIndex) < max(minScarceCopyCount, len(b.subscriptions)/subscribersPerScarceCopy)
 }
 
-// markScarce records that a new piece came from a server.
+// markScarce records that a new piece came from a server. While seeds spread the blob, it gets no priority.
 func (b *blobState) markScarce(pieceIndex int) {
-	if b.isScarce(pieceIndex) && !b.scarce.Test(uint(pieceIndex)) {
+	if !b.download.seeds.isSupplied && b.isScarce(pieceIndex) && !b.scarce.Test(uint(pieceIndex)) {
 		b.scarce.Set(uint(pieceIndex))
 		b.scarceCount++
 		for _, sub := range b.subscriptions {
@@ -237,10 +239,10 @@ func (s *Scheduler) applyProgress(sub *subscription, progress *sessionpb.Progres
 		sub.blob.countSubscriber(1)
 	}
 	sub.isRelay, sub.isNATBlocked, sub.localRole = progress.Relay, progress.Isolated, progress.LocalRole
-	sub.isBackground, sub.isSeed = progress.Background, progress.Seed
+	sub.isBackground, sub.isSeed = progress.Background, progress.Seed && progress.Relay
 	d := sub.blob.download
-	if sub.isRelay && d != nil && (d.relay.active || !sub.isSeed) &&
-		(d.relay.active || (int(progress.SubscriberCount) < minRelayFanOut && !sub.isNATBlocked)) {
+	if sub.isRelay && d != nil &&
+		(d.relay.active || (int(progress.SubscriberCount) < minRelayFanOut && !sub.isNATBlocked && !sub.isSeed)) {
 		s.removeSubscription(sub)
 		return
 	}

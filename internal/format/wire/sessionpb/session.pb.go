@@ -122,7 +122,7 @@ type Message struct {
 	// The sender shares its uplink with many peers, so the receiver should subscribe only to blobs
 	// that others cannot supply. Absent if unchanged.
 	SiteMember *bool `protobuf:"varint,24,opt,name=site_member,json=siteMember,proto3,oneof" json:"site_member,omitempty"`
-	// Blobs for which the sender asks the receiver to be a seed: a relay that also takes second copies from the origin.
+	// Subscribed blobs of which the sender asks the receiver to be a seed.
 	SeedKeys      []uint64 `protobuf:"varint,25,rep,packed,name=seed_keys,json=seedKeys,proto3" json:"seed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -449,7 +449,7 @@ type Progress struct {
 	MirrorMiss bool `protobuf:"varint,9,opt,name=mirror_miss,json=mirrorMiss,proto3" json:"mirror_miss,omitempty"`
 	// No client waits for the blob, so the sender is served after all subscribers for which one does.
 	Background bool `protobuf:"varint,10,opt,name=background,proto3" json:"background,omitempty"`
-	// The sender relays the blob as a seed. The origin offers it second copies, up to a limit.
+	// With relay: the sender is a seed. The origin offers it second copies up to a limit, and downloaders keep its subscription.
 	Seed bool `protobuf:"varint,11,opt,name=seed,proto3" json:"seed,omitempty"`
 	// For a neighbor on the LAN.
 	LocalRole     LocalRole `protobuf:"varint,14,opt,name=local_role,json=localRole,proto3,enum=pkgswarm.session.LocalRole" json:"local_role,omitempty"`
