@@ -66,14 +66,15 @@ fork_error="pkgswarm: too few free processes to check for withdrawals; raise 'ul
 
 print_limit_error() { printf '%s\n' "$limit_error" >&2; }
 
-# has_own_proc fails without /proc, and with that of another PID namespace.
-has_own_proc() { [ /proc/self/ -ef "/proc/$$" ]; }
+# has_own_proc is false without /proc, and with that of another PID namespace. A subshell could not determine it.
+has_own_proc=false
+[ ! /proc/self/ -ef "/proc/$$" ] || has_own_proc=true
 
 # enter_apt_directory PROCESS_ID changes to apt's working directory, or else to the root. The process is the one that
 # apt has forked for its hooks. It runs them in /tmp, where any user can create the file of a relative APT_CONFIG or -c.
 enter_apt_directory() {
 	cd / || exit
-	has_own_proc && [ -n "$1" ] && [ "/proc/$1/cwd" -ef /tmp ] || return 0
+	$has_own_proc && [ -n "$1" ] && [ "/proc/$1/cwd" -ef /tmp ] || return 0
 	while read -r key value; do
 		[ "$key" != PPid: ] || cd -P "/proc/$value/cwd" || break
 	done <"/proc/$1/status"
@@ -83,7 +84,7 @@ enter_apt_directory() {
 # line, which apt does not pass to an update's hooks.
 apt_id=''
 run_apt_config() {
-	if [ -z "$apt_id" ] || ! has_own_proc || [ ! -r "/proc/$apt_id/cmdline" ]; then
+	if [ -z "$apt_id" ] || ! $has_own_proc || [ ! -r "/proc/$apt_id/cmdline" ]; then
 		apt-config "$@"
 		return
 	fi
