@@ -21,6 +21,7 @@ It knows only that the origin no longer retained the file. Comparing the time of
 - A content server checks each stored file that it sends, by path, by hash or in a session. It refuses a revoked one, any retired one until the reload,
   and every file while its catalog precedes that generation.
 - A publish from such a catalog keeps no retired entry: all are past the retention. A later catalog loses nothing.
+- An origin that has built that generation knows each retirement exactly, so it needs no retired list, which a restore may have lost.
 
 ## Cost
 
@@ -31,3 +32,7 @@ That includes the earlier versions of mutable paths at a replica.
 ## What remains
 
 An ordinary peer keeps its own retired entries, as P3 requires. An expiry that release 0.3.0 has signed has only its time.
+
+`rotate-key --offline --stolen` on an origin whose backup precedes the withdrawal does not learn the expiry, so the file is listed again.
+The only record of the expiry is signed by the stolen key, and a forged one looks the same. Taking it over would let a thief end every retained file for good,
+after the rotation. Counting the generations since the backup does not help, because a thief can publish those too.

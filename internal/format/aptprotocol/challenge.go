@@ -84,14 +84,14 @@ func formatContentMessage(challenge string, content []byte) []byte {
 
 // verifyContent returns [ErrNotThePeer] unless the key of i has signed content, or header proves a peer of release
 // 0.3.0, which signs none. Without a key it accepts any content.
-func (i GatewayIdentity) verifyContent(header http.Header, challenge string, content []byte) error {
+func (i GatewayIdentity) verifyContent(header http.Header, challenge string, content []byte) (isSigned bool, _ error) {
 	message := formatContentMessage(challenge, content)
-	if len(i.GatewayKey) == 0 ||
-		hasSignature(header, i.GatewayKey, ContentSignatureHeader, message, contentSignatureOptions) ||
+	isSigned = hasSignature(header, i.GatewayKey, ContentSignatureHeader, message, contentSignatureOptions)
+	if isSigned || len(i.GatewayKey) == 0 ||
 		hasSignature(header, i.GatewayKey, SignatureHeader, []byte(challenge), &ed25519.Options{}) {
-		return nil
+		return isSigned, nil
 	}
-	return ErrNotThePeer
+	return false, ErrNotThePeer
 }
 
 func hasSignature(

@@ -79,23 +79,23 @@ func checkStatus(response *http.Response) error {
 
 // FetchOverrides returns the peer's overrides, with the identity that their response has proved.
 func (g Gateway) FetchOverrides(ctx context.Context, confirmation Confirmation) (Overrides, error) {
-	if confirmation == NoConfirmation {
-		return g.fetchOverrides(ctx, OverridesPath)
+	target := OverridesPath
+	if confirmation != NoConfirmation {
+		target += "?" + ConfirmParameter + "=" + string(confirmation)
 	}
-	return g.fetchOverrides(ctx, OverridesPath+"?"+ConfirmParameter+"="+string(confirmation))
+	overrides, _, err := g.fetchOverrides(ctx, target)
+	return overrides, err
 }
 
 // MayBeRelayed reports whether content, which has no other proof, may come from a relay instead of the peer's file at
-// archivePath. That is possible only behind a port forwarder. A peer of release 0.3.0 cannot rule it out.
+// archivePath. It is false for a peer of release 0.3.0, which signs no content.
 func (g Gateway) MayBeRelayed(ctx context.Context, archivePath string, content []byte) bool {
-	if g.readCopy == nil || !g.readCopy().IsForwarded {
-		return false
-	}
-	overrides, err := g.fetchOverrides(ctx, OverridesPath+"?"+url.Values{HashParameter: {archivePath}}.Encode())
-	return err != nil || overrides.FileHashes[archivePath] != sha256.Sum256(content)
+	query := url.Values{HashParameter: {archivePath}}
+	overrides, isSigned, err := g.fetchOverrides(ctx, OverridesPath+"?"+query.Encode())
+	return err != nil || isSigned && overrides.FileHashes[archivePath] != sha256.Sum256(content)
 }
 
-func (g Gateway) fetchOverrides(ctx context.Context, target string) (Overrides, error) {
+func (g Gateway) fetchOverrides(ctx context.Context, target string) (_ Overrides, isSigned bool, _ error) {
 	var answer *http.Response
 	var content []byte
 	identity, err := g.sendRequest(ctx, http.MethodGet, target, func(response *http.Response) (err error) {
@@ -104,18 +104,18 @@ func (g Gateway) fetchOverrides(ctx context.Context, target string) (Overrides, 
 		}
 		return err
 	})
-	if err == nil {
-		err = identity.verifyContent(answer.Header, answer.Request.Header.Get(ChallengeHeader), content)
-	}
 	var overrides Overrides
+	if err == nil {
+		isSigned, err = identity.verifyContent(answer.Header, answer.Request.Header.Get(ChallengeHeader), content)
+	}
 	if err == nil {
 		err = json.NewDecoder(bytes.NewReader(content)).Decode(&overrides)
 	}
 	if err != nil {
-		return Overrides{}, err
+		return Overrides{}, false, err
 	}
 	overrides.GatewayIdentity = identity
-	return overrides, nil
+	return overrides, isSigned, nil
 }
 
 // sendRequest calls readResponse only for a response of the peer.

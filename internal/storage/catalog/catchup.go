@@ -80,7 +80,8 @@ func (c *Catalog) stageHead(
 	// A stolen key may have signed the entries of an earlier epoch, so no delta is applied to them.
 	isTrusted := index.ComputeEpoch(base.head.Generation) == index.ComputeEpoch(head.Generation)
 	expiry := c.readExpiry()
-	revokesRetired := base.precedesEpochOf(head) || base.precedesExpiry(expiry)
+	revokesRetired := base.precedesEpochOf(head) ||
+		base.precedesExpiry(expiry) && !base.hasBuiltGeneration(expiry.LastExpiredGeneration)
 	group, fetchContext := errgroup.WithContext(ctx)
 	for _, section := range filter.selectSections(head) {
 		update := &sectionUpdate{section: section, fetch: fetch}

@@ -17,6 +17,12 @@ func (r *revision) precedesExpiry(expiry index.Expiry) bool {
 	return r.head.Generation > 0 && expiry.Time.After(r.head.Time) && !expiry.Time.Equal(r.Expiry.Time)
 }
 
+// hasBuiltGeneration reports whether r knows exactly which entries were retired by generation.
+func (r *revision) hasBuiltGeneration(generation uint64) bool {
+	releasedIndex, isFound := r.searchGeneration(generation)
+	return isFound && r.ReleasedGenerations[releasedIndex].BuiltRows != rowIDRange{}
+}
+
 // HasUnappliedExpiry reports whether [Catalog.CatchUp], even to the current head, would revoke the retired entries
 // that the publisher does not retain.
 func (c *Catalog) HasUnappliedExpiry() bool { return c.current.Load().precedesExpiry(c.readExpiry()) }
