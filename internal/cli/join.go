@@ -142,6 +142,9 @@ func joinSwarm(command *cobra.Command, options aptEnableOptions, swarm *index.Sw
 	if err == nil {
 		err = durable.WriteFile(swarmPath, content, 0o644)
 	}
+	if err == nil && name != "" && system.Root == "/" {
+		err = name.createUser(command.Context())
+	}
 	if err != nil {
 		return err
 	}

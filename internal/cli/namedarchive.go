@@ -285,6 +285,9 @@ func leaveArchive(command *cobra.Command, system aptconfig.System) error {
 	if len(remainingNames) > 0 {
 		fmt.Fprintf(output, "kept %q there: they have mounts, or files that are not the peer's\n", remainingNames)
 	}
+	if err := name.removeUserDropIn(system.Root); err != nil {
+		return err
+	}
 	configDirectory := filepath.Join(system.Root, archivesConfigDirectory)
 	if err := durable.RemoveOwned(configDirectory, string(name), durable.OwnsAll); err != nil {
 		return err

@@ -12,12 +12,16 @@ import (
 
 // canStartUnit reports whether systemd runs, and the Debian package has installed unitName.
 func canStartUnit(unitName string) bool {
-	_, systemdErr := os.Stat("/run/systemd/system")
+	_, err := os.Stat("/run/systemd/system")
+	return err == nil && hasUnitFile(unitName)
+}
+
+func hasUnitFile(unitName string) bool {
 	if prefix, _, isInstance := strings.Cut(unitName, "@"); isInstance {
 		unitName = prefix + "@.service"
 	}
-	_, unitErr := os.Stat(filepath.Join("/lib/systemd/system", unitName))
-	return systemdErr == nil && unitErr == nil
+	_, err := os.Stat(filepath.Join("/lib/systemd/system", unitName))
+	return err == nil
 }
 
 // stopUnit disables unitName, and returns once it has stopped.

@@ -163,7 +163,9 @@ func TestMergeKeepsAMissedWithdrawalAndAnUndoAfterAnyNumberOfChanges(t *testing.
 	e.requireMerge(lost, hashes[1:])
 }
 
-func TestMergeKeepsAMissedWithdrawalAfterManyProcessesOfTheOrigin(t *testing.T) {
+// mergeAfterManyProcesses reports whether a missed withdrawal survives removalCount undone ones and 512 others.
+func mergeAfterManyProcesses(t *testing.T, removalCount int) (isWithdrawn bool) {
+	t.Helper()
 	e, hashes := newRosterEditor(t), listNumberedHashes(0, 2)
 	e.editWithdrawals(hashes[:1], nil)
 	backup := e.Roster
@@ -172,7 +174,8 @@ func TestMergeKeepsAMissedWithdrawalAfterManyProcessesOfTheOrigin(t *testing.T) 
 
 	// Without JoinAncestrySince, each change has the range of another process.
 	e.Roster = backup
-	for number := range 16 {
+	e.editWithdrawals(nil, hashes[:1])
+	for number := range removalCount - 1 {
 		e.editWithdrawals(listNumberedHashes(100+number, 1), nil)
 		e.editWithdrawals(nil, listNumberedHashes(100+number, 1))
 	}
@@ -180,7 +183,22 @@ func TestMergeKeepsAMissedWithdrawalAfterManyProcessesOfTheOrigin(t *testing.T) 
 	holder := index.NewStateHolder(e.Swarm.Swarm)
 	testcheck.RequireNoError(t, holder.Merge(e.NewState(nil)))
 	testcheck.RequireNoError(t, holder.Merge(lost))
-	testcheck.ExpectKnownIssue(t, holder.Roster().IsWithdrawn(hashes[1]), "the merge lacks the missed withdrawal")
+	if holder.Roster().IsWithdrawn(hashes[0]) {
+		t.Error("the merge has restored an undone withdrawal")
+	}
+	return holder.Roster().IsWithdrawn(hashes[1])
+}
+
+func TestMergeKeepsAMissedWithdrawalAfterManyProcessesOfTheOrigin(t *testing.T) {
+	for _, removalCount := range []int{17, 256} {
+		if !mergeAfterManyProcesses(t, removalCount) {
+			t.Errorf("after %d removals, the merge lacks the missed withdrawal", removalCount)
+		}
+	}
+}
+
+func TestMergeKeepsAMissedWithdrawalAfterManyRemovals(t *testing.T) {
+	testcheck.ExpectKnownIssue(t, mergeAfterManyProcesses(t, 257), "the merge lacks the missed withdrawal")
 }
 
 func TestFullRosterIsValidWithoutCountersignatures(t *testing.T) {

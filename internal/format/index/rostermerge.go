@@ -13,6 +13,8 @@ import (
 const (
 	// maxChangeTimeCount limits the settings whose change time a roster records.
 	maxChangeTimeCount = 512
+	// reservedRemovalCount of them are the latest removals, however many other changes follow.
+	reservedRemovalCount = maxChangeTimeCount / 2
 	// legacySequenceLimit is above the sequences of version 0.1, which are Unix seconds, and below all later ones.
 	legacySequenceLimit = 4_000_000_000
 )
@@ -42,7 +44,12 @@ func (c *changeTimes) dropOldest(settings map[settingKey]any) {
 	keys := slices.SortedFunc(maps.Keys(c.byKey), func(left, right settingKey) int {
 		return cmp.Or(cmp.Compare(c.byKey[left], c.byKey[right]), cmp.Compare(left, right))
 	})
-	for _, key := range keys[:max(0, len(keys)-maxChangeTimeCount)] {
+	excessCount := max(0, len(keys)-maxChangeTimeCount)
+	// Only the time of a removal tells an ended withdrawal from one that the roster has missed.
+	removedKeys := slices.DeleteFunc(slices.Clone(keys), func(key settingKey) bool { return settings[key] != nil })
+	reservedKeys := removedKeys[max(0, len(removedKeys)-reservedRemovalCount):]
+	keys = slices.DeleteFunc(keys, func(key settingKey) bool { return slices.Contains(reservedKeys, key) })
+	for _, key := range keys[:excessCount] {
 		c.horizon = c.lookup(key)
 		if settings[key] == nil {
 			removalHorizon = max(removalHorizon, c.byKey[key])
@@ -208,7 +215,7 @@ func (r Roster) mergeChanges(other Roster) Roster {
 	}
 	for _, key := range keys {
 		merged.replaceSetting(settings[key], otherSettings[key])
-		setNonzero(&merged.changeTimes.byKey, key, otherTimes.lookup(key))
+		setNonzero(&merged.changeTimes.byKey, key, cmp.Or(otherTimes.byKey[key], otherTimes.horizon))
 	}
 	merged.changeTimes.dropOldest(merged.listSettings())
 	return merged
