@@ -1,6 +1,6 @@
 # Claims that the receiver cannot verify
 
-The security reference lists five things that another party can claim. For each, an honest party can send the same bytes at the same times, so any rule that refuses the liar refuses it too. Nothing here was built.
+The security reference lists five things that another party can claim. For each, an honest party can send the same bytes at the same times, so any rule that refuses the liar refuses it too. Nothing here was built. The README's known issues link a test for each kind.
 
 ## A guessed site name
 
@@ -36,3 +36,18 @@ An honest uploader may wait 10 s for its disk and 15 s in its upload queue befor
 ## One reporter in a small swarm
 
 With one other machine, a liar that reports the archive's size looks like a machine that mirrors the archive. [A share of the total alone](swarm-account.md#liars) excludes the only machine of a trial. Receipts from uploaders would be a new protocol, and a liar can sign them for itself under a second ID.
+
+## A replica's copy
+
+The origin could ask for the hash of random pieces before it counts a copy. A replica can fetch those from any other server, or delete the file after its answer.
+A full check would also make each publish read the replicas' disks.
+
+## The list of withdrawn hashes under a low `ulimit`
+
+There, only the shell and apt's own programs run, so a mirror's false line refuses a package. That mirror could also withhold it.
+
+| Option | Why it fails |
+|---|---|
+| Prefer the origin's list to the mirrors' | Its URL may be http. A network, a portal or a truncated transfer could then hide a withdrawal that an https mirror has, which is worse than a refusal. |
+| An OpenPGP signature, which gpgv or sqv verifies | Exporting mirrors and replicas derive the list from the signed state, and have no key. The scripts could not follow a rotation, whose certificate is not OpenPGP, so they would ignore every list after it. An earlier signed list would still undo an undo. |
+| Verify the signed state with `openssl` | It is not installed everywhere, and the roster's binary format would need a second parser, in the shell. |

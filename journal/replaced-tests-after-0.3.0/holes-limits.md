@@ -4,3 +4,5 @@
 |---|---|
 | `apt/deleted-lists-keep-signer-restriction.py`, `delta/rebuilt-origin-withdraws-late-delta.py`, `replica/replica-cannot-replace-report.py`, `withdrawal/chroot-installation-obeys-overrides.py`, `withdrawal/restore-does-not-serve-expired-withdrawal.py` | Each lost its marker. The first has a new variant. |
 | `TestOnlyListsThatAreStillAheadAreRemoved` | It also requires the empty `Release.gpg` of the two suites whose mirror has given a signed file. It still compares the whole directory. |
+| `TestMergeKeepsAMissedWithdrawalAfterManyProcessesOfTheOrigin` | It enforces the former expected failure, also for 256 removals, and that an undo stays. `TestMergeKeepsAMissedWithdrawalAfterManyRemovals` has the marker. |
+| `packaging/test/guest/upstream` | It requires the named archive's own user, and that neither user can hold the other's peer. |
