@@ -33,7 +33,7 @@ def check_promise():
             for path in "pool/constant_1_all.deb", f"pool/hello_{version}_all.deb":
                 files[path] = (cluster.archive_directory / path).read_bytes()
                 for peer in peers:
-                    peer.wait_for_generation(generation)
+                    peer.wait_for_status("generation", generation, 120)
                     assert peer.fetch_file(path) == files[path]
             return generation
 
