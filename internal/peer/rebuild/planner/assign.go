@@ -97,7 +97,9 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 		maxTimeShare*float64(current.networkBytes+savedBytes)/rate)
 	p.hasBacklog = p.hasBacklog || p.measureReadySeconds(now) > minBacklog.Seconds()
 	p.hasFastLink = p.hasFastLink || p.Network.peakRate >= minFastRate
-	if p.hasBacklog && rate >= minFastRate || !p.hasPlainPackage() && (p.hasFastLink || !p.Network.IsMeasured(now)) {
+	// An idle network would end the measurement.
+	mayBeFast := p.hasFastLink || !p.Network.IsMeasured(now) || p.Network.isProvisional
+	if p.hasBacklog && rate >= minFastRate || !p.hasPlainPackage() && mayBeFast {
 		toleratedTime = 0
 	}
 

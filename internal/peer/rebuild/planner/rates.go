@@ -8,6 +8,8 @@ import (
 const (
 	// minMeasurementDuration is the shortest transfer that measures a rate. Round trips dominate a shorter one.
 	minMeasurementDuration = time.Second
+	// A first measurement is provisional until its transfer has had probeSize bytes, or has lasted maxProbeDuration.
+	maxProbeDuration = 5 * time.Second
 	// peakDuration keeps one burst from counting as the link's rate.
 	peakDuration = 45 * time.Millisecond
 	// minPauseDuration is the shortest time without a byte that can dominate a measurement.
@@ -29,6 +31,8 @@ type RateEstimator struct {
 	sampleTime    time.Time
 	// transferStart is zero while no download is outstanding. progressTime is when the last byte arrived.
 	transferStart, progressTime time.Time
+	// transferStartBytes is the total at transferStart.
+	transferStartBytes int64
 	// peakRate is the transfer's highest average over peakDuration. The current average starts at peakStart.
 	peakRate       float64
 	peakStart      time.Time
@@ -44,6 +48,7 @@ type rateAverages struct {
 	// measuredRate was the rate of a sufficiently long transfer at measurementTime.
 	measuredRate    float64
 	measurementTime time.Time
+	isProvisional   bool
 }
 
 // AddSample records the total of the received bytes, and whether a download is outstanding from now on.
@@ -58,6 +63,8 @@ func (e *RateEstimator) AddSample(now time.Time, receivedBytes int64, isDownload
 		weight := 1 - math.Exp(-interval/min(duration.Seconds()/4, maxAveragingTime.Seconds()))
 		e.transferRate += weight * (float64(receivedBytes-e.receivedBytes)/interval - e.transferRate)
 		if duration >= minMeasurementDuration {
+			e.isProvisional = (e.isProvisional || !e.IsMeasured(now)) && duration < maxProbeDuration &&
+				receivedBytes-e.transferStartBytes < probeSize
 			e.measuredRate, e.measurementTime = e.transferRate, now
 		} else {
 			e.measuredRate = max(e.measuredRate, e.transferRate)
@@ -71,7 +78,7 @@ func (e *RateEstimator) AddSample(now time.Time, receivedBytes int64, isDownload
 	if !isDownloading {
 		e.transferStart = time.Time{}
 	} else if e.transferStart.IsZero() {
-		e.transferStart, e.progressTime, e.transferRate = now, now, 0
+		e.transferStart, e.transferStartBytes, e.progressTime, e.transferRate = now, receivedBytes, now, 0
 		e.peakRate, e.peakStart, e.peakStartBytes = 0, now, receivedBytes
 	}
 	if e.progressTime.Equal(now) {

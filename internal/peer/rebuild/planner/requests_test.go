@@ -153,6 +153,24 @@ func TestFastLinkIsNotLeftIdleAfterASlowMeasurement(t *testing.T) {
 	}
 }
 
+func TestNetworkStaysInUseUntilASlowMeasurementIsCertain(t *testing.T) {
+	for _, test := range []struct {
+		rate               float64
+		duration           time.Duration
+		isDownloadExpected bool
+	}{{300e3, 3 * time.Second, true}, {300e3, 4 * time.Second, false}, {100e3, maxProbeDuration, false}} {
+		planner := &Planner{WorkerCount: 2}
+		addPackages(planner, 20, newPart(1e6, 0, time.Second))
+		for elapsed := time.Duration(0); elapsed <= test.duration; elapsed += testStep {
+			planner.Network.AddSample(testStartTime.Add(elapsed), int64(test.rate*elapsed.Seconds()), true)
+		}
+		planner.Update(testStartTime.Add(test.duration), 0)
+		if count := countRequests(planner, RequestPackage); count > 0 != test.isDownloadExpected {
+			t.Errorf("%+v: actual %d requests for packages", test, count)
+		}
+	}
+}
+
 func TestDeltasOfCostlyPartsAreRequestedOneAtATime(t *testing.T) {
 	planner, part := newMeasuredPlanner(2e6), newPart(24e6, 2e6, 4*time.Second)
 	part.ExtraWorkerCount = 1
