@@ -7,3 +7,5 @@
 | `transfer/silent-tracker-does-not-delay-download.py`, an expected failure | It pauses all trackers, and waits until they have stopped. One of up to five new clusters must meet the same limit. | It once passed by chance. The fixed wait is 0.5 s against a limit of 1.1 s; without the fix, each attempt takes 6 s. |
 | `TestStormKeepsItsServerBytesWhenAllTrackersRestart` | It also has a minute of downtime, and forbids failures and bans. Two tests are new beside it. | It passed with three rules removed. Now `trackerrestart_test.go` fails without the deferral of leases, the retry time, the early reconnection, or the sample of the neighbors. |
 | `TestTrackerRestartBesideFastMirrorsKeepsServerBytes`, an expected failure | It requires its limit. | Fixed. |
+| `delta/one-slow-response-does-not-select-rebuild.py --throttled`, a marked failure | It has no marker. A late upgrade passes if under half of its bytes were rebuilt: 7 to 19% are with the fix, and 98% without. The new variant `--long` has the marker. | The time's margin is 1.4 s. |
+| The control of `transfer/unknown-path-does-not-wait-for-blocked-origin.py` | **Looser:** it has no firewall. Its former case with `--package` is the variant `--isolated-origin`, with a marker and a known issue. | That control failed every time since an origin without a tracker majority no longer denies a file, which the design requires. |

@@ -5,9 +5,11 @@ Trigger: a firewall passes only the mirror, and drops packets to the trackers an
 lists Translation-en.xz, but the archive has only Translation-en.gz.
 Expected: `apt-get update` succeeds within 10 s; stock apt needs under 1 s.
 With --package, apt's outdated lists name a package that neither the swarm nor the mirror has. Expected: 404 within 10 s.
-The control's firewall passes the origin too.
+With --isolated-origin, the firewall passes the origin too for that package, but the origin reaches no tracker.
+The control has no firewall.
 """
-# variants: --package
+# variants: --package --isolated-origin
+# intermittent-failure --isolated-origin: 503|still running
 
 from lib import IS_CONTROL
 
@@ -27,6 +29,7 @@ from lib.network import split_address
 from lib.process import run_command
 
 MAX_DURATION_S, TIMEOUT_S = 10, 20
+HAS_ISOLATED_ORIGIN = "--isolated-origin" in sys.argv
 
 
 def add_translation(cluster):
@@ -44,7 +47,7 @@ def drop_packets(servers):
 
 
 def check_promise():
-    mirror, requests_package = Mirror(), "--package" in sys.argv
+    mirror, requests_package = Mirror(), "--package" in sys.argv or HAS_ISOLATED_ORIGIN
     with start_cluster([mirror.url]) as cluster:
         mirror.directory = cluster.archive_directory
         key = SigningKey(cluster.directory)
@@ -58,7 +61,8 @@ def check_promise():
         add_translation(cluster)
         key.sign_suite(cluster.archive_directory)
         generation = cluster.publish_archive()
-        drop_packets(cluster.trackers if IS_CONTROL else [cluster.origin, *cluster.trackers])
+        if not IS_CONTROL:
+            drop_packets(cluster.trackers if HAS_ISOLATED_ORIGIN else [cluster.origin, *cluster.trackers])
         peer = cluster.spawn_peer()
         wait_until(lambda: peer.get_status()["generation"] == generation, "peer has the generation", 30)
         peer.fetch_file("dists/stable/InRelease")
