@@ -22,6 +22,8 @@ const (
 type swarmScale struct {
 	// The uplinks are in bytes per second.
 	medianUplink, meanUplink float64
+	// observedRate is the highest rate at which this node has sent or received.
+	observedRate float64
 	// upgradeTime is the time of the mean upgrade at meanUplink. It is the length of a storm that fills every uplink.
 	upgradeTime time.Duration
 	// loadTime is upgradeTime, reduced in proportion if fewer than fullLoadShare of the neighbors download.
@@ -45,9 +47,12 @@ func (s *Scheduler) measureSwarm() {
 	rates := append(make([]float64, 0, maxNeighbors+2), defaultUploadRate)
 	// This node counts as an empty upgrade, so that its own size never extends its deadline.
 	sizes := append(make([]float64, 0, maxNeighbors+2), 0)
+	// High reports shorten every deadline, so they count only as far as this node's own transfers support them.
+	s.scale.observedRate = max(s.scale.observedRate, s.downlink.peakRate, s.uplinks[wideAreaLink].PeakRate())
+	maxRate := max(defaultUploadRate, maxReportRatio*s.scale.observedRate)
 	for _, n := range s.neighbors.values {
 		if n.uploadRate > 0 && n.kind == RemoteNeighbor {
-			rates = append(rates, n.uploadRate)
+			rates = append(rates, min(n.uploadRate, maxRate))
 		}
 		if size := n.upgradeSize; size.kibibytes > 0 && s.now-size.reportedAt < upgradeSizeLifetime {
 			sizes = append(sizes, float64(size.kibibytes))

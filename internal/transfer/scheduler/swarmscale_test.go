@@ -6,7 +6,6 @@ import (
 
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/wire/sessionpb"
-	"pkgswarm/internal/testing/testcheck"
 )
 
 func TestUpgradeSizeIsSentOnceToEachNeighbor(t *testing.T) {
@@ -48,11 +47,13 @@ func TestOnlyAnUpgradeThatIsShortAmongRecentOnesGetsTheBonus(t *testing.T) {
 	}
 }
 
-// This is an expected failure. No neighbor's claim should make a peer ask for server bytes earlier.
-func TestInflatedUploadRateStillAdvancesTheRequestForServerBytes(t *testing.T) {
-	measureDelay := func(uploadRate uint32) time.Duration {
+func TestInflatedUploadRateDoesNotAdvanceTheRequestForServerBytes(t *testing.T) {
+	measureDelay := func(neighborCount discovery.PeerID, uploadRate uint32) time.Duration {
 		r := newRecorder()
-		r.receive(&sessionpb.Message{UploadRate: uploadRate})
+		for id := neighborID; id < neighborID+neighborCount; id++ {
+			r.AddNeighbor(id, RemoteNeighbor)
+			r.HandleMessage(id, &sessionpb.Message{UploadRate: uploadRate})
+		}
 		startTime := r.now
 		r.start(Download{Blob: missingBlob}, discovery.FileReply{HolderCount: 9, DownloaderCount: 9})
 		for r.downloads.get(missingBlob.Key).level < supplementLevel {
@@ -60,7 +61,20 @@ func TestInflatedUploadRateStillAdvancesTheRequestForServerBytes(t *testing.T) {
 		}
 		return r.now - startTime
 	}
-	honest, inflated := measureDelay(defaultUploadRate>>10), measureDelay(maxUploadRate>>10)
-	testcheck.ExpectKnownIssue(t, inflated >= honest,
-		"delay with an inflated rate: expected at least %v, actual %v", honest, inflated)
+	for _, count := range []discovery.PeerID{1, 9} {
+		honest, inflated := measureDelay(count, defaultUploadRate>>10), measureDelay(count, maxUploadRate>>10)
+		if inflated < honest {
+			t.Errorf("delay with %d inflated rates: expected at least %v, actual %v", count, honest, inflated)
+		}
+	}
+}
+
+func TestReportedUploadRateCountsOnceTheNodeHasSeenSuchRates(t *testing.T) {
+	const uploadRate = 10 << 20
+	r := newRecorder()
+	r.receive(&sessionpb.Message{UploadRate: uploadRate >> 10})
+	r.uplinks[wideAreaLink].SetMeasuredRate(uploadRate / 2)
+	if r.measureSwarm(); r.scale.medianUplink != uploadRate {
+		t.Errorf("median uplink: expected %d, actual %g", uploadRate, r.scale.medianUplink)
+	}
 }
