@@ -247,6 +247,12 @@ func (s *Scheduler) countUnlistedHolders(d *download) (holderCount int) {
 	return holderCount
 }
 
+// needsLocalHolders reports whether d asks for contacts although a LAN neighbor delivers it. Without a NAT or a site,
+// the tracker does not know which holders are on the LAN, and without multicast nothing else finds them.
+func (s *Scheduler) needsLocalHolders(d *download) bool {
+	return d.locality.holderAt != 0 && d.level >= extendedLevel && !s.HasSite
+}
+
 // awaitsSiteMembers reports whether sessions with members in other subnets, which mDNS cannot open, may be imminent.
 func (s *Scheduler) awaitsSiteMembers(d *download) bool {
 	return s.HasSite && (s.tracker.connected && !d.request.answered && !d.request.isDeferred ||
