@@ -12,3 +12,5 @@
 | `one-slow-response-does-not-select-rebuild --throttled`, `machine-prefers-nearby-serve` | These expected failures pass if the host slows the rebuild or the upstream. | 2 of 4 and 1 of 4 runs passed. | They are intermittent failures. So is `pipelined-retired-packages-are-served`, which depends on a race too. |
 | `upgrade-survives-loss-of-swarm-after-update` | This expected failure passes if a late probe leaves apt with the mirror's lists. | Reading | The set-up repeats the update until the lists are ahead. |
 | `sequential-client-meets-speed-floor`, `route-change-does-not-delay-stored-package --whole-command` | Timers take 5.3 of 6 s and 0.8 of 1 s, so a short stall exceeds the limit. | 5.3 to 5.7 s and 0.8 to 1.0 s in 6 runs each | An attempt is repeated after a measured stall. |
+| `lib/stalls.py` | Its threads are pinned to each processor, and held the script's interpreter lock while they waited for one. That delayed the script's client and mirror. | With the monitor, the sequential client took 5.7 to 9.2 s. | The monitor is a separate process: 5.4 to 5.7 s. |
+| `reverted-clocks-never-corrupt-files` | The publish must start within 4.7 s of a given time, and the set-up before it had only 5 s. | One run in 9 was 9 s late. The dry run probably waited for peers again. | The set-up has 20 s. |

@@ -8,3 +8,20 @@
 | `transfer/sequential-client-meets-speed-floor`, `withdrawal/route-change-does-not-delay-stored-package --whole-command` | A failed attempt is repeated if the host stalled during it. | The same limits. |
 | `delta/one-slow-response-does-not-select-rebuild --throttled`, `serve/machine-prefers-nearby-serve`, `store/pipelined-retired-packages-are-served` | Intermittent instead of expected failures. | The same checks, but a fix no longer forces the marker's removal. |
 | `publish/truncated-import-is-not-acknowledged`, `apt/upgrade-survives-loss-of-swarm-after-update`, `store/lowered-limit-keeps-live-files`, and the scripts that pause a daemon or step a clock | Only the set-up changed. | The same. |
+
+## Tests that 0.3.0 had loosened
+
+[The earlier check](../replaced-tests-after-0.2.1.md) lists them.
+
+| Test | Now |
+|---|---|
+| Four scripts that gained replicas | Each already had a form without replicas again. |
+| Nine expected failures that became tests of weaker promises | Unchanged here. Each concerns a limit that stays, or has its own fix or marker. |
+| `transfer/rare-package-outlives-its-downloader` | **Restored** as `--idle-mirror`. 0.3.0 fails it with 0.6 and 0.9 MB; the current program passed 19 of 19 runs. An attempt is repeated after a measured stall. |
+| The simulated `shared-router` row with seed 1 | **Restored** beside the newer row: 2.0 s, 9.3 s and 7.8 MB, against limits of 4.5, 11.1 and 12.5. |
+| `packaging/rolling-upgrade-serves-apt` | **Restored:** upgrades are required after each node, in both directions. |
+| `delta/corrupt-prepared-delta-is-not-published` | **Restored:** the segment with the two bytes must be intact when it first appears. |
+| `TestUpgradesContinueOnANearlyFullDisk`; `slow-holders` with seed 20 | Not restored, because P3 and P7 changed. That seed takes 4.0 s, and no server bytes. |
+| Three misses exclude a mirror | Not restored: one miss was the bug that `transfer/retired-miss-keeps-mirror` shows. |
+| The fault probes' limits | CI's first phase of tests already enforces them, with `-idle-host`. |
+| Disk faults at 3 write steps for each scenario; `plain-file-resumes-at-another-mirror` under load; the hole punch with ICMP errors | **Not restored.** `-every-write-step` is outside CI, and the other two would fail by chance. |

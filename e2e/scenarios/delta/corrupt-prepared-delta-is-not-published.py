@@ -22,7 +22,10 @@ def check_promise():
         publish_packages(cluster, [new_package])
         delta_paths = wait_until(lambda: list(cluster.archive_directory.glob(f".pkgswarm/deltas/*-{'[0-9a-f]' * 16}")),
                                  "the archive has a delta", BUILD_TIMEOUT_S)
-        is_intact = try_wait_until(lambda: [read_exported_delta(path) for path in delta_paths] == [expected], 30)
+        # The first segment has the two bytes, and must be intact at once. The others may follow.
+        first_segment = delta_paths[0].read_bytes()
+        is_intact = len(first_segment) >= 10_002 and expected.startswith(first_segment) and try_wait_until(
+            lambda: [read_exported_delta(path) for path in delta_paths] == [expected], 30)
         return bool(is_intact), f"the published delta is intact: {bool(is_intact)}"
 
 

@@ -1,42 +1,34 @@
 """Measures the scheduling latency of the host, so that a failed attempt is repeated only after a stall."""
 
-import os
-import threading
-import time
+import subprocess
+import sys
 from collections.abc import Callable
+from pathlib import Path
 from typing import Self
 
 from lib.node import Node
 
-HEARTBEAT_INTERVAL_S, MIN_STALL_S = 0.02, 0.1
-MAX_ATTEMPT_COUNT = 6
+MIN_STALL_S, MAX_ATTEMPT_COUNT = 0.1, 6
+# It starts with the script, so that a measurement does not wait for an interpreter. -I keeps lib/ out of its module path.
+HEARTBEAT_PROCESS = subprocess.Popen([sys.executable, "-I", Path(__file__).with_name("heartbeat.py")],
+                                     stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+
+
+def toggle_measurement() -> bytes:
+    assert HEARTBEAT_PROCESS.stdin and HEARTBEAT_PROCESS.stdout
+    HEARTBEAT_PROCESS.stdin.write(b"\n")
+    return HEARTBEAT_PROCESS.stdout.readline()
 
 
 class StallMonitor:
     """Sets has_stalled if the timers of one processor expire MIN_STALL_S late in total. Delays below 10 ms do not count."""
 
     def __enter__(self) -> Self:
-        self.has_stalled, self.is_running = False, True
-        self.threads = [threading.Thread(target=self.watch_processor, args=[index]) for index in os.sched_getaffinity(0)]
-        for thread in self.threads:
-            thread.start()
+        toggle_measurement()
         return self
 
-    def watch_processor(self, processor_index: int) -> None:
-        os.sched_setaffinity(0, {processor_index})
-        total_delay_s = 0.0
-        while self.is_running:
-            deadline = time.monotonic() + HEARTBEAT_INTERVAL_S
-            time.sleep(HEARTBEAT_INTERVAL_S)
-            if (delay_s := time.monotonic() - deadline) >= 0.01:
-                total_delay_s += delay_s
-        if total_delay_s >= MIN_STALL_S:
-            self.has_stalled = True
-
     def __exit__(self, *exception: object) -> None:
-        self.is_running = False
-        for thread in self.threads:
-            thread.join()
+        self.has_stalled = float(toggle_measurement()) >= MIN_STALL_S
 
 
 def repeat_after_stall(run_attempt: Callable[[], tuple[object, str, bool]]) -> tuple[object, str]:

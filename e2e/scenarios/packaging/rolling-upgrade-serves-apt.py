@@ -92,13 +92,14 @@ class Desktop:
             self.version = installed_version
 
 
-def replace_binaries(nodes, binary_path):
+def replace_binaries(nodes, binary_path, wait_for_upgrades):
     for node in nodes:
         node.stop_process()
         node.binary_path = binary_path
         node.start_process()
         if node.role == "tracker":
             node.wait_for_status("voting", True)
+        wait_for_upgrades()
 
 
 def add_replicas(cluster):
@@ -162,13 +163,11 @@ def check_promise():
         with run_load(publisher, desktops, failures) as wait_for_upgrades:
             wait_for_upgrades()
             if not IS_CONTROL:
-                for nodes in cluster.trackers[:1], cluster.trackers[1:], [cluster.origin]:
-                    replace_binaries(nodes, new_binary)
-                    wait_for_upgrades()
+                replace_binaries([*cluster.trackers, cluster.origin], new_binary, wait_for_upgrades)
                 for desktop in upgraded_desktops:
                     desktop.install_binary(new_binary)
-                wait_for_upgrades()
-                replace_binaries(peers, new_binary)
+                    wait_for_upgrades()
+                replace_binaries(peers, new_binary, wait_for_upgrades)
                 add_replicas(cluster)
         if not IS_CONTROL and not failures:
             for replica in cluster.replicas:
@@ -178,9 +177,8 @@ def check_promise():
                 cluster.change_roster("remove-replica", *(replica.address for replica in cluster.replicas))
                 for desktop in upgraded_desktops:
                     desktop.install_binary(RELEASED_BINARY)
-                for nodes in peers, [cluster.origin], cluster.trackers:
                     wait_for_upgrades()
-                    replace_binaries(nodes, RELEASED_BINARY)
+                replace_binaries([*peers, cluster.origin, *cluster.trackers], RELEASED_BINARY, wait_for_upgrades)
         exporter.wait_for_export(cluster.origin.get_status()["generation"])
         failures += [f"{node.name}: {line}" for node in cluster.nodes for line in node.find_log_lines("damaged|panic")]
         failures += [f"conflicts: {alerts}"] if (alerts := cluster.list_alerts()) else []

@@ -9,6 +9,7 @@ With --unique-numbers, no number may repeat with reverted clocks either.
 """
 # variants: --unique-numbers
 # expected-failure --unique-numbers: the new package starts \d+ piece numbers after the lost ones
+# slow
 from lib import IS_CONTROL
 import re
 import sys
@@ -19,6 +20,8 @@ from lib.clock import set_clock_offset
 from lib.cluster import create_cluster
 
 BASE, AGE_S, SIZES = [("base", "1", 5000)], 3 * 365 * 86_400, {"lost": 30_000_000, "second": 900_000}
+# The dry run after the step can wait 10 s for peers.
+LEAD_TIME_S = 20
 # The clock needs 4.7 s for the piece numbers of these packages.
 LOST_PACKAGES = [("lost", "1", SIZES["lost"]), ("lost-b", "1", SIZES["lost"]), ("lost-c", "1", SIZES["lost"])]
 
@@ -51,11 +54,12 @@ def check_promise():
         if not IS_CONTROL:
             # This is the inverse of the number clock.
             lost_time = creation_time + (first_number / 0.9e12) ** 2 * 50 * 365 * 86_400
-            offset_s = round(lost_time - 5 - time.time())
+            offset_s = round(lost_time - LEAD_TIME_S - time.time())
             for server in backups:
                 set_clock_offset(server.process, offset_s)
             # The voters detect the step now. During the publish, that would restart it at a later time.
             cluster.origin.run_command("publish", "--dry-run", cluster.archive_directory)
+            print(f"the dry run ended {lost_time - offset_s - time.time():.1f} s before the lost publish")
             time.sleep(max(0, lost_time + 0.3 - offset_s - time.time()))
         generation = cluster.publish_suite()
         new_peer = cluster.start_peer()

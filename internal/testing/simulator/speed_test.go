@@ -24,6 +24,7 @@ func TestSchedulerIsNoSlowerAndUsesServersNoMore(t *testing.T) {
 		{"storm", 40, []uint64{3, 4, 5}, 11.6, 14.9, 10.4, 0},
 		{"prefetch-storm", 20, []uint64{1, 2}, 12.6, 17.4, 7.9, 0},
 		{"nat-storm", 20, []uint64{1, 2}, 10.9, 15.3, 31.0, 10.3},
+		{"shared-router", 35, []uint64{1}, 4.5, 11.1, 12.5, 0},
 		{"shared-router", 35, []uint64{1, 2, 3}, 7.8, 12.3, 11.8, 0},
 		{"random", 20, []uint64{1, 2, 3, 4}, 12.4, 18.5, 23.8, 13.7},
 		{"long-tail", 40, []uint64{1, 2}, 0.5, 2.6, 9.0, 2.3},
