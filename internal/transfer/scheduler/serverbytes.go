@@ -28,19 +28,3 @@ func (r *ServerRequest) releaseIfOvertaken() {
 		d.releasePiece(pieceIndex)
 	}
 }
-
-// releaseIfPassed lets another mirror deliver a spare request that has had no piece, although a later one has ended.
-func (s *Scheduler) releaseIfPassed(r *ServerRequest) {
-	d, last := r.download, s.servers.lastDelivered
-	age := s.now - r.sentAt
-	isPassed := last.sentAt >= r.sentAt && age >= max(scheduleLeadTime, 4*last.duration)
-	isSilent := s.servers.deliveredAt < r.sentAt && age >= minStallTime+s.computeSetupTime() && d.servers.passedCount == 0
-	if d.ended || r.isPassed || !r.UsesSpareCapacity || r.progressAt != r.sentAt || len(s.mirrorPolicy.Rates) < 2 || !isPassed && !isSilent {
-		return
-	}
-	d.servers.passedCount++
-	r.isPassed, r.isHedged = true, true
-	for pieceIndex := r.FirstPiece; pieceIndex < r.FirstPiece+r.PieceCount; pieceIndex++ {
-		d.releasePiece(pieceIndex)
-	}
-}
