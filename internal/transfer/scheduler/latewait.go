@@ -64,12 +64,6 @@ type waitSchedule struct {
 func (s *Scheduler) countLateBytes() int64 {
 	schedule := &s.spare.schedule
 	start := scheduleStart + scaleDuration(schedule.sharedTime, scheduleStretch-1)
-	if schedule.sharedTime > scheduleStart && pacer.ComputeTransferTime(schedule.receivedBytes+s.downlink.awaitedBytes, s.scale.meanUplink) > 8*(scheduleStart+schedule.sharedTime) {
-		if s.now+scheduleLeadTime-s.spare.startedAt < scheduleStart {
-			return 0
-		}
-		return s.downlink.awaitedBytes
-	}
 	elapsed := s.now + scheduleLeadTime - s.spare.startedAt + schedule.indexOffset
 	if elapsed <= start {
 		return 0
