@@ -55,7 +55,7 @@ type waitSchedule struct {
 	sampledBytes int64
 	sampledAt    time.Duration
 	// coversRareFiles is set while the wait would not end sooner if its rare files arrived at once.
-	coversRareFiles, isStrict bool
+	coversRareFiles bool
 	// sharedTime is the most time that the mirrors would have needed for the other downloaders of the awaited files.
 	sharedTime time.Duration
 }
@@ -154,7 +154,6 @@ func (s *Scheduler) compareRareAndCommonBytes() {
 			rareBytes += d.countNetworkBytes()
 		}
 	}
-	s.spare.schedule.isStrict = (s.spare.schedule.isStrict || rareBytes > 0 && slices.ContainsFunc(s.downloads.values, func(d *download) bool { return d.hasClient() && !d.isIndex && d.request.answered && !d.isCommon() })) && s.countDownloadingNeighbors() < minRelayFanOut
 	leadBytes := float64(rareTimeFactor*rareBytes) + rareLeadTime.Seconds()*s.downlink.totalRate.Read(s.now)
 	s.spare.schedule.coversRareFiles = float64(s.downlink.awaitedBytes-rareBytes) > leadBytes
 }
