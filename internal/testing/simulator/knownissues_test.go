@@ -181,6 +181,20 @@ func TestStormBesideAVeryFastMirrorKeepsTheSpeedFloor(t *testing.T) {
 	expectSpeedFloorMiss(t, trace)
 }
 
+// This is the part of the next test's promise that holds: a client's small share of a mirror does not idle that mirror.
+func TestStormOfALargeFileOnSlowUplinksHasNoLongTail(t *testing.T) {
+	t.Parallel()
+	for clientCount, totalSize := range map[int]int64{8: 100e6, 10: 80e6} {
+		result := runWithoutFailure(t, generateInstalls(installConfig{
+			clientCount: clientCount, holderCount: 4, fileCount: 1, totalSize: totalSize, uplink: 2 * workload.Mbit,
+		}), Config{})
+		if p50, p99 := result.ComputeWait(50), result.ComputeWait(99); p99 > 1.3*p50 {
+			t.Errorf("%d clients: expected a p99 within 1.3 times the p50 of %.1f s, actual %.1f s",
+				clientCount, p50, p99)
+		}
+	}
+}
+
 func TestStormOfALargeFileOnSlowUplinksKeepsTheSpeedFloor(t *testing.T) {
 	t.Parallel()
 	expectSpeedFloorMiss(t, generateInstalls(installConfig{

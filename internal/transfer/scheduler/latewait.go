@@ -138,9 +138,10 @@ func (s *Scheduler) measureDownlink() {
 
 // estimateDownlinkRate returns the peak rate, as far as the mean rate of the full downlink confirms it.
 // The peak can be three times too high, because a retransmission releases many pieces at once.
+// While others share the mirrors for that long, the mean is this node's share of those, and not its downlink's rate.
 func (s *Scheduler) estimateDownlinkRate() float64 {
 	schedule := &s.spare.schedule
-	if schedule.fullTime < minFullTime {
+	if schedule.fullTime < minFullTime || schedule.sharedTime > minFullTime {
 		return s.downlink.peakRate
 	}
 	return min(s.downlink.peakRate, maxPeakRatio*float64(schedule.fullBytes)/schedule.fullTime.Seconds())
