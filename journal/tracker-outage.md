@@ -20,7 +20,7 @@ After a restart it is too low, because waiting clients reconnect before the hold
 ## Results
 
 Simulated, seeds 1 to 3, on which the design was also tuned. The trackers stop 2.5 s after the publish, with the reconnect window of 4,000 peers and handshakes of up to 2 s.
-The figures are the sums of the three seeds' server MB, before and after.
+The change is c3328bf3. The figures are the sums of the three seeds' server MB, before and after.
 
 | Scenario | No fault | Restart | 20 s of downtime |
 |---|---|---|---|

@@ -308,6 +308,7 @@ func (s *Scheduler) maintainDownloads() {
 	}
 	s.measureSwarm()
 	s.updateRelayUpgradePriority()
+	s.measureSilence()
 	s.expireServerRequests()
 	s.maintainMirrorBypass()
 	s.maintainSpareUse()

@@ -45,8 +45,15 @@ func (s *Scheduler) estimateSwarmSize() int {
 
 // hasResponsiveTracker is false without a tracker, and while a client's request has had no reply for too long.
 func (s *Scheduler) hasResponsiveTracker() bool {
-	t := &s.tracker
-	return t.connected && (t.silentAt == 0 || s.now < t.silentAt)
+	return s.tracker.connected &&
+		s.tracker.silenceTime <= trackerSilenceTime+min(s.scale.loadTime, maxStormSilenceTime)
+}
+
+// measureSilence counts maintenance intervals, so that a pause of this process is no silence of the tracker.
+func (s *Scheduler) measureSilence() {
+	if s.tracker.awaitsReply {
+		s.tracker.silenceTime += activeMaintenanceInterval
+	}
 }
 
 func (s *Scheduler) hasCompleteCounts() bool {

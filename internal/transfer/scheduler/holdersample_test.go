@@ -66,7 +66,9 @@ func TestSilentTrackerLeadsOnlyAClientToAnUnratedMirror(t *testing.T) {
 		r := newRecorder()
 		r.SetMirrorPolicy(MirrorPolicy{Rates: []int64{test.mirrorRate}})
 		r.StartDownload(Download{Blob: missingBlob, Demand: Demand{Client: test.client}})
-		r.advanceBy(trackerSilenceTime)
+		r.advanceBy(10 * time.Millisecond)
+		r.SetTime(r.now + time.Second) // The process pauses.
+		r.advanceBy(trackerSilenceTime - activeMaintenanceInterval)
 		earlyCount := len(r.requests)
 		r.advanceBy(2 * activeMaintenanceInterval)
 		if earlyCount > 0 || (len(r.requests) > 0) != test.expectsRequest {
