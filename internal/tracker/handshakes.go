@@ -21,7 +21,8 @@ const (
 
 // descriptorBudget divides a tracker's file descriptors, so that peers cannot take those of a publish.
 type descriptorBudget struct {
-	// pendingCount limits the sockets without a ClientHello, and probeCount the reachability tests.
+	// pendingCount limits the sockets beyond a connection limit that lack a ClientHello, and probeCount the
+	// reachability tests.
 	pendingCount, probeCount int
 	// reservedCount is for the origin and the other trackers, and connectionCount for everybody.
 	reservedCount, connectionCount int

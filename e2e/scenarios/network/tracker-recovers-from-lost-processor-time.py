@@ -65,7 +65,6 @@ def check_promise():
         if not IS_CONTROL:
             tracker.pause_process()
             cluster.exit_stack.callback(tracker.process.send_signal, signal.SIGCONT)
-            os.waitpid(tracker.process.pid, os.WUNTRACED)
             for _ in range(DEPARTED_COUNT):
                 client = cluster.exit_stack.enter_context(socket.create_connection(split_address(tracker.address), 60))
                 client.sendall(hello)

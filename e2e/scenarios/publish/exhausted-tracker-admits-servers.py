@@ -18,7 +18,7 @@ from lib.network import split_address
 from lib.process import format_output, run_command
 from lib.protocol import create_session_context
 
-MAX_CONNECTION_COUNT, DESCRIPTOR_COUNT, MAX_CLIENT_COUNT, HOST = 16, 256, 300, "10.77.0.1"
+MAX_CONNECTION_COUNT, DESCRIPTOR_COUNT, MAX_CLIENT_COUNT, HOST = 16, 256, 300, "198.51.100.1"
 
 
 def limit_tracker(cluster, tracker):

@@ -11,7 +11,6 @@ The control has no clients that leave.
 # variants: --replica --gateway
 from lib import IS_CONTROL
 
-import os
 import re
 import resource
 import signal
@@ -47,9 +46,8 @@ def check_promise():
         content = (cluster.archive_directory / PATH).read_bytes()
         server = cluster.start_peer() if "--gateway" in sys.argv else cluster.servers[-1]
         wait_until(lambda: server.fetch_response(PATH) == (200, content), "package served", 60)
-        server.process.send_signal(signal.SIGSTOP)
+        server.pause_process()
         cluster.exit_stack.callback(server.process.send_signal, signal.SIGCONT)
-        os.waitpid(server.process.pid, os.WUNTRACED)
         for _ in range(0 if IS_CONTROL else DEPARTED_COUNT):
             send_request(server).close()
         clients = [cluster.exit_stack.enter_context(send_request(server)) for _ in range(REMAINING_COUNT)]

@@ -54,9 +54,24 @@ func TestReservedConnectionsAreAdmittedAtTheLimitAndEvictOnlyUntrustedOnes(t *te
 func TestSocketWithoutClientHelloIsEvictedAtTheLimit(t *testing.T) {
 	t.Parallel()
 	client := newTestIdentity(t)
+	server := startServer(t, ServerConfig{MaxConnections: 1, MaxHandshakes: 1, Admission: newTestAdmission(client)})
+	// Without eviction, each socket after the first would delay the dial by handshakeTimeout.
+	for range 3 {
+		silent, err := net.Dial("tcp", server.address)
+		testcheck.RequireNoError(t, err)
+		defer silent.Close()
+	}
+	_, err := server.dialServer(t, client)
+	testcheck.RequireNoError(t, err)
+	receiveConn(t, server.conns)
+}
+
+func TestSocketsWithoutClientHelloDelayNobodyBelowTheConnectionLimit(t *testing.T) {
+	t.Parallel()
+	client := newTestIdentity(t)
 	server := startServer(t, ServerConfig{MaxHandshakes: 1, Admission: newTestAdmission(client)})
-	// Without eviction, each of these sockets would delay the dial by handshakeTimeout.
-	for range 2 {
+	// Their evictions would take far longer than handshakeTimeout.
+	for range 100 {
 		silent, err := net.Dial("tcp", server.address)
 		testcheck.RequireNoError(t, err)
 		defer silent.Close()

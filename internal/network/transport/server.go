@@ -44,8 +44,8 @@ type ServerConfig struct {
 	// MaxHandshakes limits concurrent handshakes; further connections wait in the
 	// kernel's backlog. One source may use a quarter of it. Zero selects DefaultMaxHandshakes.
 	MaxHandshakes int
-	// Admission is optional. With it, a connection counts toward MaxHandshakes until its ClientHello, and toward
-	// MaxConnections from then on.
+	// Admission is optional. With it, only a connection beyond the connection limits counts toward MaxHandshakes,
+	// until its ClientHello shows whether it is reserved.
 	Admission *HandshakeAdmission
 	// IsAllowed, if not nil, filters remote addresses before the handshake.
 	IsAllowed func(netip.Addr) bool
@@ -69,14 +69,13 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 			socket.Close()
 			logger.Debug("refused connection", "error", cause)
 		}
-		slot, err := acceptor.handshakes.WaitForSlot(ctx, convertAddress(socket.RemoteAddr()).Addr(),
-			func() { socket.Close() })
+		authenticate, err := acceptor.acquireSlot(ctx, socket)
 		if err != nil {
 			refuseSocket(err)
 			return
 		}
 		handlers.Go(func() {
-			conn, err := acceptor.authenticateSocket(ctx, socket, slot)
+			conn, err := authenticate()
 			if err != nil {
 				refuseSocket(err)
 				return
@@ -132,40 +131,54 @@ func newAcceptor(config ServerConfig) *acceptor {
 	return a
 }
 
-// authenticateSocket releases handshakeSlot.
-func (a *acceptor) authenticateSocket(ctx context.Context, socket net.Conn, handshakeSlot *Slot) (*Conn, error) {
-	defer handshakeSlot.Release()
+// acquireSlot waits until socket may start its handshake, and returns the function that performs it.
+func (a *acceptor) acquireSlot(ctx context.Context, socket net.Conn) (authenticate func() (*Conn, error), _ error) {
 	source := convertAddress(socket.RemoteAddr()).Addr()
-	switch {
-	case a.IsAllowed != nil && !a.IsAllowed(source):
+	if a.IsAllowed != nil && !a.IsAllowed(source) {
 		return nil, fmt.Errorf("source %s: %w", source, ErrForbiddenAddress)
-	case a.Admission != nil:
-		return a.authenticateAfterAdmission(ctx, socket, source, handshakeSlot)
 	}
-	return a.connections.admitConnection(source, func() (*Conn, error) {
-		if a.acceptsHolePunch {
-			return a.Identity.authenticateAcceptedSocket(ctx, socket, a.Protocols...)
+	if a.Admission != nil {
+		// After an overflow of the backlog, many ClientHellos await a retransmission. They must not stall the accepts.
+		if release, err := a.connections.AcquireSlot(source); err == nil {
+			return func() (*Conn, error) { return a.authenticateAfterAdmission(ctx, socket, release, func() {}) }, nil
 		}
-		return a.Identity.Server(ctx, socket, a.Protocols...)
-	})
+	}
+	slot, err := a.handshakes.WaitForSlot(ctx, source, func() { socket.Close() })
+	if err != nil {
+		return nil, err
+	}
+	return func() (*Conn, error) {
+		defer slot.Release()
+		if a.Admission != nil {
+			return a.authenticateAfterAdmission(ctx, socket, nil, slot.Release)
+		}
+		return a.connections.admitConnection(source, func() (*Conn, error) {
+			if a.acceptsHolePunch {
+				return a.Identity.authenticateAcceptedSocket(ctx, socket, a.Protocols...)
+			}
+			return a.Identity.Server(ctx, socket, a.Protocols...)
+		})
+	}, nil
 }
 
+// authenticateAfterAdmission takes a nil releaseConnection for a socket beyond the connection limits, and calls
+// releaseHandshake once that has a reserved slot.
 func (a *acceptor) authenticateAfterAdmission(
-	ctx context.Context, socket net.Conn, source netip.Addr, handshakeSlot *Slot,
+	ctx context.Context, socket net.Conn, releaseConnection, releaseHandshake func(),
 ) (*Conn, error) {
-	var releaseConnection func()
 	var reservedSlot *Slot
 	admitHello := func(ctx context.Context, protocols []string) (_ func(), err error) {
-		releaseConnection, err = a.connections.AcquireSlot(source)
-		if err != nil && a.Admission.IsReserved(protocols) {
-			if reservedSlot, err = a.reserved.AcquireSlot(source, func() { socket.Close() }); err == nil {
-				releaseConnection = reservedSlot.Release
+		if releaseConnection == nil {
+			if !a.Admission.IsReserved(protocols) {
+				return nil, errConnectionLimit
 			}
+			source := convertAddress(socket.RemoteAddr()).Addr()
+			if reservedSlot, err = a.reserved.AcquireSlot(source, func() { socket.Close() }); err != nil {
+				return nil, err
+			}
+			releaseConnection = reservedSlot.Release
+			releaseHandshake()
 		}
-		if err != nil {
-			return nil, err
-		}
-		handshakeSlot.Release()
 		return a.Admission.AcquireSlot(ctx, protocols)
 	}
 	conn, err := a.Identity.serveAfterAdmission(ctx, socket, a.Protocols, admitHello)
