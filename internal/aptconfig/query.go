@@ -2,8 +2,10 @@ package aptconfig
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"slices"
@@ -92,7 +94,17 @@ func parsePrintedURI(line string) (uri string, isFile bool) {
 }
 
 // runQuery runs one of apt's programs on the system, and returns the lines of its output.
-func (s System) runQuery(ctx context.Context, program string, arguments ...string) ([]string, error) {
+func (s System) runQuery(ctx context.Context, program string, arguments ...string) (lines []string, err error) {
+	if err := s.streamQuery(ctx, collectLines(&lines), program, arguments...); err != nil {
+		return nil, err
+	}
+	return lines, nil
+}
+
+// streamQuery is like runQuery, but passes the output to readOutput.
+func (s System) streamQuery(
+	ctx context.Context, readOutput func(io.Reader) error, program string, arguments ...string,
+) error {
 	// apt reads APT_CONFIG before apt.conf.d, and --config-file after it.
 	command := exec.CommandContext(ctx, program, append(arguments, "--config-file=/proc/self/fd/3")...)
 	command.Env = append(os.Environ(), "LC_ALL=C") // The callers parse English headings.
@@ -101,7 +113,7 @@ func (s System) runQuery(ctx context.Context, program string, arguments ...strin
 		command.Env = append(command.Env, "APT_CONFIG=/proc/self/fd/4")
 		rootLine, err := encodeSetting("Dir", s.Root+"/")
 		if err != nil {
-			return nil, err
+			return err
 		}
 		statusLine, _ := encodeSetting("Dir::State::status", s.resolvePath(dpkgStatusPath)) // The root is valid.
 		contents = append(contents, rootLine+statusLine)
@@ -109,25 +121,47 @@ func (s System) runQuery(ctx context.Context, program string, arguments ...strin
 	for _, content := range contents {
 		descriptor, err := unix.MemfdCreate("apt.conf", unix.MFD_CLOEXEC)
 		if err != nil {
-			return nil, fmt.Errorf("create the configuration of %s: %w", program, err)
+			return fmt.Errorf("create the configuration of %s: %w", program, err)
 		}
 		file := os.NewFile(uintptr(descriptor), "apt.conf")
 		defer file.Close()
 		if _, err := file.WriteString(content); err != nil {
-			return nil, err
+			return err
 		}
 		command.ExtraFiles = append(command.ExtraFiles, file)
 	}
-	return readOutputLines(command)
+	return streamOutput(command, readOutput)
 }
 
-func readOutputLines(command *exec.Cmd) ([]string, error) {
+func collectLines(lines *[]string) func(io.Reader) error {
+	return func(output io.Reader) error {
+		content, err := io.ReadAll(output)
+		*lines = strings.Split(string(content), "\n")
+		return err
+	}
+}
+
+func readOutputLines(command *exec.Cmd) (lines []string, err error) {
+	if err := streamOutput(command, collectLines(&lines)); err != nil {
+		return nil, err
+	}
+	return lines, nil
+}
+
+func streamOutput(command *exec.Cmd, readOutput func(io.Reader) error) error {
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput
-	output, err := command.Output()
-	if err != nil {
-		return nil, fmt.Errorf("%s %s: %w: %s", command.Args[0], command.Args[1], err,
-			bytes.TrimSpace(errorOutput.Bytes()))
+	output, err := command.StdoutPipe()
+	if err == nil {
+		err = command.Start()
 	}
-	return strings.Split(string(output), "\n"), nil
+	if err == nil {
+		err = readOutput(output)
+		output.Close() // The program must not block after an error of readOutput.
+		err = cmp.Or(err, command.Wait())
+	}
+	if err != nil {
+		return fmt.Errorf("%s %s: %w: %s", command.Args[0], command.Args[1], err, bytes.TrimSpace(errorOutput.Bytes()))
+	}
+	return nil
 }

@@ -1,8 +1,10 @@
 package aptconfig
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -10,11 +12,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"pkgswarm/internal/format/debian"
 )
 
 var (
-	// downloadPattern matches a line of --print-uris: the package's name, its architecture and its hash.
-	downloadPattern = regexp.MustCompile(`' ([^ _]+)_[^ _]+_([^ _.]+)\.\w+ \d+ (?:SHA256:(\w+))?`)
+	// downloadPattern matches a line of --print-uris: the package's name and its architecture.
+	downloadPattern = regexp.MustCompile(`' ([^ _]+)_[^ _]+_([^ _.]+)\.\w+ \d+`)
 	// versionPattern matches a row of the version table of "apt-cache policy". The asterisks mark the installed one.
 	versionPattern = regexp.MustCompile(`^ (\*\*\*|   ) (\S+) (-?\d+)`)
 	// indexPattern matches a row below it, which has the priority and the description of an index.
@@ -24,15 +28,12 @@ var (
 // upgradePlanner runs apt's queries with the preferences in directory.
 type upgradePlanner struct {
 	System
-	architecture, directory string
+	configuration Configuration
+	directory     string
 }
 
 // upgradePlan is the effect of a full upgrade.
-type upgradePlan struct {
-	// downloads maps the name of each package that it installs to its SHA-256 hash, or to "".
-	downloads    map[string]string
-	removedNames []string
-}
+type upgradePlan struct{ downloadedNames, removedNames []string }
 
 // listedVersion is a version of a package that is not installed.
 type listedVersion struct {
@@ -50,6 +51,9 @@ func (s System) newUpgradePlanner(ctx context.Context) (upgradePlanner, error) {
 	}
 	directory, err := os.MkdirTemp(s.resolvePath(cacheDirectory), "pkgswarm-")
 	if err != nil {
+		directory, err = os.MkdirTemp("", "pkgswarm-")
+	}
+	if err != nil {
 		return upgradePlanner{}, err
 	}
 	// apt must see neither the earlier pins nor its cached packages, which --print-uris omits.
@@ -60,26 +64,51 @@ func (s System) newUpgradePlanner(ctx context.Context) (upgradePlanner, error) {
 			}
 		}
 	}
-	return upgradePlanner{System: s, architecture: configuration.Lookup("APT::Architecture"), directory: directory}, nil
+	return upgradePlanner{System: s, configuration: configuration, directory: directory}, nil
 }
 
-func (p upgradePlanner) planUpgrade(ctx context.Context, constraints ...string) (upgradePlan, error) {
-	lines, err := p.runQuery(ctx, "apt-get", append([]string{
+// readPackages passes each paragraph that apt-cache prints to visit.
+func (p upgradePlanner) readPackages(
+	ctx context.Context, visit func(*debian.RelatedPackage), arguments ...string,
+) error {
+	return p.streamQuery(ctx, func(output io.Reader) error { return debian.ReadRelatedPackages(output, visit) },
+		"apt-cache", append(arguments, "--option=Dir::Etc::preferencesparts="+p.directory)...)
+}
+
+// readGraph returns the installed version and the candidate of every package.
+func (p upgradePlanner) readGraph(ctx context.Context) (*packageGraph, error) {
+	graph := newPackageGraph(p.configuration.Lookup("APT::Architecture"),
+		!p.configuration.isFalse("APT::Install-Recommends"))
+	statusFile, err := os.Open(p.configuration.resolveDirectory("Dir::State::status"))
+	if err != nil {
+		return nil, err
+	}
+	defer statusFile.Close()
+	err = debian.ReadRelatedPackages(statusFile, func(version *debian.RelatedPackage) {
+		if version.IsInstalled {
+			graph.addVersion(version)
+		}
+	})
+	return graph, cmp.Or(err, p.readPackages(ctx, graph.addVersion, "dumpavail"))
+}
+
+func (p upgradePlanner) planUpgrade(ctx context.Context) (upgradePlan, error) {
+	lines, err := p.runQuery(ctx, "apt-get",
 		"dist-upgrade", "--print-uris", "--quiet=1", "--yes", "--allow-downgrades", "--allow-remove-essential",
-		"--allow-unauthenticated", "--option=Acquire::ForceHash=SHA256",
+		"--allow-unauthenticated",
 		// These fix the format of the list of removals.
 		"--verbose-versions=false", "--purge=false", "--option=APT::Output-Version=0",
-		"--option=Dir::Etc::preferencesparts=" + p.directory,
-		"--option=Dir::Cache::archives=" + p.directory + "/archives",
-	}, constraints...)...)
-	plan, heading := upgradePlan{downloads: map[string]string{}}, ""
+		"--option=Dir::Etc::preferencesparts="+p.directory,
+		"--option=Dir::Cache::archives="+p.directory+"/archives",
+	)
+	plan, heading, nativeArchitecture := upgradePlan{}, "", p.configuration.Lookup("APT::Architecture")
 	for _, line := range lines {
 		if match := downloadPattern.FindStringSubmatch(line); match != nil {
 			name, _ := url.PathUnescape(match[1])
-			if architecture := match[2]; architecture != "all" && architecture != p.architecture {
+			if architecture := match[2]; architecture != "all" && architecture != nativeArchitecture {
 				name += ":" + architecture
 			}
-			plan.downloads[name] = match[3]
+			plan.downloadedNames = append(plan.downloadedNames, name)
 		} else if !strings.HasPrefix(line, " ") {
 			heading = line
 		} else if heading == "The following packages will be REMOVED:" {

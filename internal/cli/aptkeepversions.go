@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -35,7 +36,7 @@ func newAptKeepVersionsCommand() *cobra.Command {
 					cause += ": " + quotedReason
 				}
 				fmt.Fprintf(command.ErrOrStderr(), "pkgswarm: %s stays at %s, because %s\n",
-					kept.Name, kept.InstalledVersion, cause)
+					kept.Name, cmp.Or(kept.InstalledVersion, "(none)"), cause)
 			}
 			return nil
 		},

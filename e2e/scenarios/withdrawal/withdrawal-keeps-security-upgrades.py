@@ -6,7 +6,6 @@ Trigger: version 3 is withdrawn, which unattended-upgrade would never select. Ex
 With --security, version 2 of `faulty` is withdrawn instead. Expected: `other` gets version 2. The control withdraws nothing.
 """
 # variants: --security
-# expected-failure --security: actual \['1', '1'\]; exit code 1
 from lib import IS_CONTROL
 
 import sys

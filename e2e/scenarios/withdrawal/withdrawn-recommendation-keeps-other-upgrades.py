@@ -5,8 +5,6 @@ Trigger: the upgrade of `application` newly recommends `faulty`, which is withdr
 Expected, on apt 2.6 and apt 3: `apt upgrade` installs the upgrade of `other`. The control withdraws nothing.
 """
 # variants: --alternative
-# expected-failure: version of other: expected 2, actual 1; upgrade exited 100
-# expected-failure --alternative: version of other: expected 2, actual 1; upgrade exited 100
 from lib import IS_CONTROL
 
 import sys

@@ -8,6 +8,7 @@
 # shellcheck source-path=SCRIPTDIR source=functions.sh
 . '@SCRIPT_DIRECTORY@/functions'
 enter_apt_directory "$2"
+export PATH # After "env -i", only the shell has a default.
 
 has_kept_package_changed() {
 	# shellcheck disable=SC2016 # dpkg-query expands them.

@@ -119,16 +119,20 @@ func (r IndexReader) ReadSources(content io.Reader, visit func(File) error) erro
 func ReadInstalled(content io.Reader, visit func(InstalledPackage) error) error {
 	return scanParagraphs(content, []string{"Package", "Version", "Architecture", "Status", "Installed-Size"},
 		func(values [][]byte) error {
-			status := bytes.Fields(values[3]) // selection, error flag, state
-			if len(status) != 3 || string(status[2]) == "not-installed" || string(status[2]) == "config-files" {
+			if !isInstalledStatus(values[3]) {
 				return nil
 			}
 			kibibytes, _ := strconv.ParseUint(string(values[4]), 10, 40) // dpkg does not require the field.
 			return visit(InstalledPackage{
 				Name: string(values[0]), Version: string(values[1]), Architecture: string(values[2]),
-				Size: int64(kibibytes) << 10, Held: string(status[0]) == "hold",
+				Size: int64(kibibytes) << 10, Held: string(bytes.Fields(values[3])[0]) == "hold",
 			})
 		})
+}
+
+func isInstalledStatus(value []byte) bool {
+	status := bytes.Fields(value) // selection, error flag, state
+	return len(status) == 3 && string(status[2]) != "not-installed" && string(status[2]) != "config-files"
 }
 
 // scanChecksums calls visit for each "HASH SIZE NAME" line of a checksum field.
