@@ -133,6 +133,9 @@ func (c *aptComparison) startServers() {
 	c.startServer("UNLISTED_MIRROR", "127.0.0.2", mirrorFiles)
 	c.startServer("PRIVATE_MIRROR", "127.0.0.3", requirePassword(mirrorFiles))
 	c.startServer("VENDOR", "127.0.0.4", newVendorHandler(vendorFiles))
+	c.startServer("REDIRECTOR", "127.0.0.6", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		http.Redirect(writer, request, c.Mirrors[0].URL()+request.RequestURI, http.StatusFound)
+	}))
 	transport := c.Router.NewHTTPClient().Transport
 	c.startServer("PROXY", "127.0.0.5",
 		&httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: transport})
@@ -256,7 +259,8 @@ func (m *aptMachine) takeRequests() (forArchive, forOtherRepositories string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, request := range slices.Compact(slices.Sorted(slices.Values(c.requests[m.name]))) {
-		if strings.Contains(request, "MIRROR /") || strings.Contains(request, c.Mirrors[0].URL()) {
+		if strings.Contains(request, "MIRROR /") || strings.HasPrefix(request, "REDIRECTOR /") ||
+			strings.Contains(request, c.Mirrors[0].URL()) {
 			forArchive += request
 		} else {
 			forOtherRepositories += request

@@ -3,6 +3,8 @@ package e2e
 import (
 	"cmp"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -38,6 +40,8 @@ type aptScenario struct {
 	expectsFailure bool
 	isIPv6Only     bool
 	peerFlags      []string
+	// roots defaults to [testbed.DebianSuites].
+	roots []string
 	// publish defaults to publishing generation 2, which is in the archive directory.
 	publish   func(*aptComparison)
 	mirrorUse mirrorUse
@@ -123,6 +127,35 @@ var aptScenarios = map[string]aptScenario{
 			Unattended-Upgrade { OnlyOnACPower "false"; Skip-Updates-On-Metered-Connections "false"; };' >apt.conf`,
 		extraCommands: []string{"apt-get clean; unattended-upgrade --download-only; sha256sum /var/cache/apt/*/*.deb"},
 	},
+	"redirector": {
+		setup:  `echo "deb [$KEY] $REDIRECTOR stable main" >sources.list`,
+		enable: enableApt + " --archive-url $REDIRECTOR", mirrorUse: anyRequests,
+	},
+	"other transport": {
+		setup: `echo 'Dir::Bin::Methods::other+http "/usr/lib/apt/methods/http";' >apt.conf
+			echo "deb [$KEY] other+$MIRROR stable main" >sources.list`,
+		mirrorUse: stockRequests,
+	},
+	"file and copy sources": {
+		setup: `printf "deb [$KEY] %s:$ARCHIVES/2 %s main\n" file backports copy detached >>sources.list`,
+	},
+	"nala": {
+		roots: []string{"nala"}, mirrorUse: anyRequests,
+		extraCommands: []string{`apt-get clean; mkdir -p /run/lock
+			nala upgrade --assume-yes --download-only --raw-dpkg >/tmp/output || { cat /tmp/output; exit 1; }
+			sha256sum /var/cache/apt/*/*.deb`},
+	},
+	"concurrent query": {extraCommands: []string{`rm /var/lib/apt/lists/*_*
+		{ until [ -e /tmp/is-updated ]; do apt-cache policy tool; apt-get indextargets; done >/dev/null 2>&1 || true; } &
+		apt-get update --error-on=any || echo failed; touch /tmp/is-updated; wait`, "apt-cache policy tool"}},
+	"swarm without some suites": {
+		setup: addOtherSuites, mirrorUse: anyRequests, publish: publishWithout("dists/backports", "dists/detached"),
+	},
+	"swarm without some indexes": {
+		setup: `echo "deb-src [$KEY] $MIRROR stable main" >>sources.list
+			echo 'APT::Architectures { "i386"; };' >apt.conf`,
+		mirrorUse: anyRequests, publish: publishWithout("dists/stable/main/source", "dists/stable/main/binary-i386"),
+	},
 
 	"disabled": {
 		edit: "pkgswarm apt disable", extraCommands: []string{"find . | sort"}, mirrorUse: stockRequests,
@@ -181,6 +214,18 @@ func stopPeerAndPublish(c *aptComparison) {
 	c.publishDirectory()
 }
 
+// publishWithout returns a function that gives the mirrors the whole archive, and the swarm all but paths.
+func publishWithout(paths ...string) func(*aptComparison) {
+	return func(c *aptComparison) {
+		c.requireNoError(c.SyncMirrors(c.ctx))
+		for _, path := range paths {
+			c.requireNoError(os.RemoveAll(filepath.Join(c.ArchiveDirectory, path)))
+		}
+		_, err := c.Publish(c.ctx)
+		c.requireNoError(err)
+	}
+}
+
 // cutOffPeer updates the mirrors while no server answers the peer or closes its connections.
 func cutOffPeer(c *aptComparison) {
 	c.Origin.Pause()
@@ -204,7 +249,11 @@ func (scenario aptScenario) compareMachines(t *testing.T) {
 	c.peer.Flags = append(c.peer.Flags, scenario.peerFlags...)
 	c.requireNoError(c.peer.Start(c.ctx))
 	var pairs [][2]*aptMachine
-	for _, suite := range testbed.DebianSuites {
+	roots := testbed.DebianSuites
+	if scenario.roots != nil {
+		roots = scenario.roots
+	}
+	for _, suite := range roots {
 		stock := c.newMachine("stock", suite, scenario.setup)
 		enabled := c.newMachine("pkgswarm", suite, scenario.setup+"\n"+cmp.Or(scenario.enable, enableApt))
 		for _, m := range []*aptMachine{stock, enabled} {

@@ -116,14 +116,18 @@ func (l Lists) ListIndexes(releasePath string) []string {
 	if !IsReleaseList(releasePath) {
 		return nil
 	}
-	prefix, paths := CutReleaseName(l.LocateList(releasePath)), listDirectory(l.Directory)
+	return selectIndexes(CutReleaseName(l.LocateList(releasePath)), listDirectory(l.Directory))
+}
+
+// selectIndexes returns those of paths that are indexes of the suite whose lists start with prefix.
+func selectIndexes(prefix string, paths []string) []string {
 	var nestedPrefixes []string
 	for _, path := range paths {
 		if IsReleaseList(path) && len(CutReleaseName(path)) > len(prefix) {
 			nestedPrefixes = append(nestedPrefixes, CutReleaseName(path))
 		}
 	}
-	return slices.DeleteFunc(paths, func(path string) bool {
+	return slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
 		name, isInSuite := strings.CutPrefix(path, prefix)
 		return !isInSuite || slices.Contains(releaseNames, name) ||
 			slices.ContainsFunc(nestedPrefixes, func(nested string) bool { return strings.HasPrefix(path, nested) })

@@ -197,8 +197,10 @@ func (s System) DisableAll() (restoredPaths []string, err error) {
 
 func (s System) removeFiles() (restoredPaths []string, err error) {
 	s.removePlainPackages()
-	if err := removeInOrder(s.resolvePath(settingsPath), s.resolvePath(pinsPath),
-		s.resolvePath(launcherDirectory)); err != nil {
+	if err := removeInOrder(s.resolvePath(settingsPath), s.resolvePath(pinsPath)); err != nil {
+		return nil, err
+	}
+	if err := s.removeScripts(); err != nil {
 		return nil, err
 	}
 	return s.repairEarlierChanges()

@@ -1,7 +1,6 @@
 package aptconfig
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -12,8 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"pkgswarm/internal/format/debian"
 )
 
 var (
@@ -25,11 +22,19 @@ var (
 	indexPattern = regexp.MustCompile(`^ {6,}-?\d+ (.+)`)
 )
 
-// upgradePlanner runs apt's queries with the preferences in directory.
-type upgradePlanner struct {
-	System
-	configuration Configuration
-	directory     string
+// UpgradePlanner runs apt's queries without the present pins.
+type UpgradePlanner struct {
+	Configuration Configuration
+	system        System
+	// directory has the preferences.
+	directory string
+}
+
+// packagePolicy is the output of "apt-cache policy" for one package.
+type packagePolicy struct {
+	name, installedVersion, candidateVersion string
+	// otherVersions is in descending order.
+	otherVersions []listedVersion
 }
 
 // upgradePlan is the effect of a full upgrade.
@@ -43,57 +48,47 @@ type listedVersion struct {
 	indexes   []string
 }
 
-// newUpgradePlanner creates a directory, which the caller deletes.
-func (s System) newUpgradePlanner(ctx context.Context) (upgradePlanner, error) {
+// NewUpgradePlanner creates a directory, which [UpgradePlanner.Close] deletes.
+func (s System) NewUpgradePlanner(ctx context.Context) (UpgradePlanner, error) {
 	configuration, err := s.ReadConfiguration(ctx)
 	if err != nil {
-		return upgradePlanner{}, err
+		return UpgradePlanner{}, err
 	}
 	directory, err := os.MkdirTemp(s.resolvePath(cacheDirectory), "pkgswarm-")
 	if err != nil {
 		directory, err = os.MkdirTemp("", "pkgswarm-")
 	}
 	if err != nil {
-		return upgradePlanner{}, err
+		return UpgradePlanner{}, err
 	}
 	// apt must see neither the earlier pins nor its cached packages, which --print-uris omits.
 	for _, path := range listDirectory(configuration.resolveDirectory("Dir::Etc::preferencesparts")) {
 		if name := filepath.Base(path); name != filepath.Base(pinsPath) {
 			if err := os.Symlink(path, filepath.Join(directory, name)); err != nil {
-				return upgradePlanner{}, errors.Join(err, os.RemoveAll(directory))
+				return UpgradePlanner{}, errors.Join(err, os.RemoveAll(directory))
 			}
 		}
 	}
-	return upgradePlanner{System: s, configuration: configuration, directory: directory}, nil
+	return UpgradePlanner{system: s, Configuration: configuration, directory: directory}, nil
 }
 
-// readPackages passes each paragraph that apt-cache prints to visit.
-func (p upgradePlanner) readPackages(
-	ctx context.Context, visit func(*debian.RelatedPackage), arguments ...string,
-) error {
-	return p.streamQuery(ctx, func(output io.Reader) error { return debian.ReadRelatedPackages(output, visit) },
-		"apt-cache", append(arguments, "--option=Dir::Etc::preferencesparts="+p.directory)...)
+// Close deletes the planner's directory.
+func (p UpgradePlanner) Close() { os.RemoveAll(p.directory) }
+
+// QueryCache passes the output of apt-cache to readOutput.
+func (p UpgradePlanner) QueryCache(ctx context.Context, readOutput func(io.Reader) error, arguments ...string) error {
+	return p.system.streamQuery(ctx, readOutput, "apt-cache",
+		append(arguments, "--option=Dir::Etc::preferencesparts="+p.directory)...)
 }
 
-// readGraph returns the installed version and the candidate of every package.
-func (p upgradePlanner) readGraph(ctx context.Context) (*packageGraph, error) {
-	graph := newPackageGraph(p.configuration.Lookup("APT::Architecture"),
-		!p.configuration.isFalse("APT::Install-Recommends"))
-	statusFile, err := os.Open(p.configuration.resolveDirectory("Dir::State::status"))
-	if err != nil {
-		return nil, err
-	}
-	defer statusFile.Close()
-	err = debian.ReadRelatedPackages(statusFile, func(version *debian.RelatedPackage) {
-		if version.IsInstalled {
-			graph.addVersion(version)
-		}
-	})
-	return graph, cmp.Or(err, p.readPackages(ctx, graph.addVersion, "dumpavail"))
-}
+// InstallsRecommends reports whether apt installs recommended packages.
+func (c Configuration) InstallsRecommends() bool { return !c.isFalse("APT::Install-Recommends") }
 
-func (p upgradePlanner) planUpgrade(ctx context.Context) (upgradePlan, error) {
-	lines, err := p.runQuery(ctx, "apt-get",
+// LocateStatus returns the path of dpkg's status file.
+func (c Configuration) LocateStatus() string { return c.resolveDirectory("Dir::State::status") }
+
+func (p UpgradePlanner) planUpgrade(ctx context.Context) (upgradePlan, error) {
+	lines, err := p.system.runQuery(ctx, "apt-get",
 		"dist-upgrade", "--print-uris", "--quiet=1", "--yes", "--allow-downgrades", "--allow-remove-essential",
 		"--allow-unauthenticated",
 		// These fix the format of the list of removals.
@@ -101,7 +96,7 @@ func (p upgradePlanner) planUpgrade(ctx context.Context) (upgradePlan, error) {
 		"--option=Dir::Etc::preferencesparts="+p.directory,
 		"--option=Dir::Cache::archives="+p.directory+"/archives",
 	)
-	plan, heading, nativeArchitecture := upgradePlan{}, "", p.configuration.Lookup("APT::Architecture")
+	plan, heading, nativeArchitecture := upgradePlan{}, "", p.Configuration.Lookup("APT::Architecture")
 	for _, line := range lines {
 		if match := downloadPattern.FindStringSubmatch(line); match != nil {
 			name, _ := url.PathUnescape(match[1])
@@ -124,14 +119,13 @@ func (p upgradePlan) listNewRemovals(original upgradePlan) []string {
 	})
 }
 
-func (p upgradePlanner) readVersions(ctx context.Context, names []string) (packages []KeptPackage, err error) {
-	lines, err := p.runQuery(ctx, "apt-cache", append([]string{
-		"policy", "--option=Dir::Etc::preferencesparts=" + p.directory,
-	}, names...)...)
+func (p UpgradePlanner) readVersions(ctx context.Context, names []string) (packages []packagePolicy, err error) {
+	var lines []string
+	err = p.QueryCache(ctx, collectLines(&lines), append([]string{"policy"}, names...)...)
 	var current *listedVersion // It is nil below the installed version.
 	for _, line := range lines {
 		if name, isHeader := strings.CutSuffix(line, ":"); isHeader && !strings.HasPrefix(line, " ") {
-			packages, current = append(packages, KeptPackage{Name: name}), nil
+			packages, current = append(packages, packagePolicy{name: name}), nil
 		}
 		if len(packages) == 0 {
 			continue
@@ -140,11 +134,11 @@ func (p upgradePlanner) readVersions(ctx context.Context, names []string) (packa
 		if version, isCandidate := strings.CutPrefix(line, "  Candidate: "); isCandidate {
 			last.candidateVersion = version
 		} else if match := versionPattern.FindStringSubmatch(line); match != nil && match[1] == "***" {
-			last.InstalledVersion, current = match[2], nil
+			last.installedVersion, current = match[2], nil
 		} else if match != nil {
 			priority, _ := strconv.Atoi(match[3])
 			last.otherVersions = append(last.otherVersions,
-				listedVersion{version: match[2], priority: priority, isUpgrade: last.InstalledVersion == ""})
+				listedVersion{version: match[2], priority: priority, isUpgrade: last.installedVersion == ""})
 			current = &last.otherVersions[len(last.otherVersions)-1]
 		} else if match := indexPattern.FindStringSubmatch(line); match != nil && current != nil {
 			current.indexes = append(current.indexes, match[1])

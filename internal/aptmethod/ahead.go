@@ -45,7 +45,7 @@ func (m *method) describeUpdate(d *download) ahead.Update {
 		IsAptEnabled:        m.configuration.IsRootEnabled(),
 		IsAuthentic:         func() bool { return m.isAuthentic(d) },
 		HasSelectedIndexes:  func() bool { return areAvailable(d.release.queryIndexes()) },
-		CanDownloadPackages: func() bool { return m.canDownloadPackages(d) },
+		CanDownloadPackages: func() bool { return m.canDownloadPackages(d, release.Date) },
 	}
 }
 
@@ -67,39 +67,54 @@ func (m *method) recordAhead(d *download, mirror debian.ReleaseIdentity) {
 	}, d.outputPath()+peerSuffix)
 }
 
-// canDownloadPackages implements [ahead.Update.CanDownloadPackages] for the release file d.
-func (m *method) canDownloadPackages(d *download) bool {
-	isInstalled := func(program string) bool {
+func (m *method) hasDirectDownloader() bool {
+	return slices.ContainsFunc(directDownloaders, func(program string) bool {
 		_, err := os.Stat(filepath.Join(m.configuration.Lookup("Dir"), program))
 		return err == nil
-	}
+	})
+}
+
+// canDownloadPackages implements [ahead.Update.CanDownloadPackages] for the release file d, which has releaseDate.
+func (m *method) canDownloadPackages(d *download, releaseDate time.Time) bool {
 	// apt keeps its lists until it has the new ones, and copies each uncompressed index.
 	requiredSpace := 2*m.lists.SumSuiteSizes(d.outputPath()) + indexSpaceMargin
-	return slices.Contains(methodPrograms, m.configuration.Lookup("Binary")) &&
-		!slices.ContainsFunc(directDownloaders, isInstalled) &&
+	return slices.Contains(methodPrograms, m.configuration.Lookup("Binary")) && !m.hasDirectDownloader() &&
 		hasFreeSpace(filepath.Dir(d.outputPath()), requiredSpace) &&
-		m.canReachServer(d, m.requestTemplate.SourceTimeout)
+		m.canReachServer(d, releaseDate, m.requestTemplate.SourceTimeout)
 }
 
 // explainAheadFailure returns message, which is about d, with the remedy if a package fails while lists are ahead.
+// It records a package that the last source lacks, so that the update checks the servers for it.
 func (m *method) explainAheadFailure(d *download, message child.Message) child.Message {
 	const remedy = "; pkgswarm put apt's lists ahead of its mirror, so run 'apt update' and try again"
 	if !message.HasStatus(child.StatusFailure) || d.isIndex() || d.Path == "" && !d.isAtServer() ||
 		m.hold.IsActive() || len(m.listAheadRecords()) == 0 {
 		return message
 	}
+	if message.LookupValue("FailReason") == "HttpError404" && d.position != positionBeforeAlternate && d.SHA256 != "" {
+		// The record serves only later commands.
+		m.missingFileRecord.Do(func() { _ = m.aheadRecords.RecordMissingFile(d.SHA256) })
+	}
 	return message.ReplaceHeader("Message", strings.TrimSuffix(message.LookupValue("Message"), remedy)+remedy)
 }
 
 // canReachServer reports whether apt's own method, with apt's proxy and credentials, reaches the origin or a replica.
 // Its signed state proves that, and a busy server still sends it. A package proxy refuses that path, and passes on
-// the request for an absent index of the suite of d.
-func (m *method) canReachServer(d *download, timeout time.Duration) bool {
+// the request for an absent index of the suite of d. A server does not count while it lacks a package that has failed
+// with a release file of releaseDate or later.
+func (m *method) canReachServer(d *download, releaseDate time.Time, timeout time.Duration) bool {
+	record, _ := m.aheadRecords.Read(d.outputPath())
+	missingHash, err := index.ParseHash(record.Missing.SHA256)
+	hasMissingFile := err == nil && !releaseDate.After(record.Missing.ReleaseDate)
 	overrides := aptprotocol.LoadOverrides(m.configuration)
 	swarm := index.Swarm{Name: overrides.SwarmName, RootKey: overrides.RootKey}
 	serverURL, _ := m.probeServers(m.listServerURLs(d), timeout, func(serverURL string, pool *child.Pool) bool {
 		if m.configuration.HasCredentialFiles() {
 			pool = m.credentialChildren
+		}
+		if hasMissingFile && m.fetchProbe(serverURL, index.FormatObjectPath(missingHash), probeOutputPath, pool).
+			LookupValue("FailReason") == "HttpError404" {
+			return false
 		}
 		outputPath := fmt.Sprintf("%s.probe-%.8x", d.outputPath(), sha256.Sum256([]byte(serverURL)))
 		os.Remove(outputPath) // apt's own method would resume it.

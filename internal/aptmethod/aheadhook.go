@@ -47,17 +47,23 @@ func ReviewAheadLists(ctx context.Context, firstMessage child.Message) (listPath
 		return query.FetchMirrorReleases(ctx, earliestDates)
 	})
 	// The suites share the result of a probe.
-	isAnsweringByTLS := map[bool]bool{}
+	type probeKey struct {
+		requiresTLS bool
+		missingHash string
+	}
+	probeResults := map[probeKey]bool{}
 	for _, record := range records {
+		present := m.aheadRecords.ReadPresent(record.ListPath)
 		review := ahead.Review{
-			Record: record, Present: m.aheadRecords.ReadPresent(record.ListPath), IsOnHold: m.hold.IsActive(),
+			Record: record, Present: present, IsOnHold: m.hold.IsActive(), HasDirectDownloader: m.hasDirectDownloader(),
 			HasSelectedIndexes: func() bool { return m.hasAddedIndexes(record) },
 			IsServerAnswering: func() bool {
-				if _, isKnown := isAnsweringByTLS[record.RequiresTLS]; !isKnown {
-					isAnsweringByTLS[record.RequiresTLS] = m.canReachServer(m.describeRecord(record),
+				key := probeKey{record.RequiresTLS, record.Missing.SHA256}
+				if _, isKnown := probeResults[key]; !isKnown {
+					probeResults[key] = m.canReachServer(m.describeRecord(record), present.Date,
 						m.configuration.PeerTimeout())
 				}
-				return isAnsweringByTLS[record.RequiresTLS]
+				return probeResults[key]
 			},
 			HasPendingUpgrade: func() bool {
 				if createDirectory() != nil {

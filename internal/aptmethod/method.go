@@ -48,6 +48,7 @@ type method struct {
 	// transientFailureCounts maps the URI of a release file to an *atomic.Int64.
 	transientFailureCounts sync.Map
 	aheadRecords           ahead.Records
+	missingFileRecord      sync.Once
 	// listAheadRecords and listSelectedLists compute their results at the first call.
 	listAheadRecords  func() []ahead.Record
 	listSelectedLists func() []string
@@ -74,8 +75,9 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 			fmt.Errorf("first message: expected %q, actual %.40q", child.StatusConfiguration, firstMessage), err)
 	}
 	configuration := firstMessage.ParseConfiguration()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	handleAptExit, handleChildExit := func() { cancel(nil) }, func() { cancel(errChildExit) }
 	// The children start with this process's privileges, to open auth.conf before they drop them.
 	childProcess, err := child.StartProcess(configuration, scheme)
 	if err != nil {
@@ -92,10 +94,9 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 	if strings.HasPrefix(scheme, "mirror") {
 		_ = dropPrivileges() // fakeroot lets only the child change its user.
 		list := &listMethod{configuration: configuration, child: client, toApt: output}
-		go child.HandleMessages(fromApt, list.handleAptMessage, cancel)
-		go child.HandleMessages(childProcess.Output, list.handleChildMessage, cancel)
-		<-ctx.Done()
-		return nil
+		go child.HandleMessages(fromApt, list.handleAptMessage, handleAptExit)
+		go child.HandleMessages(childProcess.Output, list.handleChildMessage, handleChildExit)
+		return waitForEnd(ctx, childProcess)
 	}
 	p := newProcess(scheme, firstMessage, output, client)
 	defer p.close()
@@ -111,9 +112,22 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 		gateway.isDisabled = isOutsideSandbox
 		go gateway.runDownloads(ctx)
 	}
-	go child.HandleMessages(fromApt, p.dispatchAptMessage, cancel)
-	go child.HandleMessages(childProcess.Output, p.handleChildMessage, cancel)
+	go child.HandleMessages(fromApt, p.dispatchAptMessage, handleAptExit)
+	go child.HandleMessages(childProcess.Output, p.handleChildMessage, handleChildExit)
+	return waitForEnd(ctx, childProcess)
+}
+
+var errChildExit = errors.New("apt's own method has ended")
+
+// waitForEnd returns an error with the status of childProcess if that has ended the method, and was not interrupted.
+func waitForEnd(ctx context.Context, childProcess child.Process) error {
 	<-ctx.Done()
+	if !errors.Is(context.Cause(ctx), errChildExit) {
+		return nil
+	}
+	if status, isCrash := childProcess.DescribeExit(); isCrash {
+		return fmt.Errorf("%w: %s", errChildExit, status)
+	}
 	return nil
 }
 

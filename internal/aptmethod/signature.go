@@ -71,7 +71,25 @@ func (m *method) isAuthentic(d *download) bool {
 	// apt rejects an unsigned file by itself unless the source has trusted=yes, so this only chooses the better file.
 	mayBeUnsigned := isNamed && !m.lists.IsSigned(d.outputPath())
 	return m.verifyRelease(d, peerPath, d.release.signature) ||
-		mayBeUnsigned && !m.verifyRelease(d, d.outputPath()+mirrorSuffix, nil) && !m.mayBeRelayed(d, content)
+		mayBeUnsigned && !m.isMirrorReleaseSigned(d) && !m.mayBeRelayed(d, content)
+}
+
+// isMirrorReleaseSigned reports whether the comparison has downloaded a version of d whose signature apt accepts.
+func (m *method) isMirrorReleaseSigned(d *download) bool {
+	mirrorPath := d.outputPath() + mirrorSuffix
+	if _, err := os.Stat(mirrorPath); err != nil {
+		return false
+	}
+	var signature []byte
+	if path.Base(d.uri()) == "Release" {
+		signaturePath := mirrorPath + ".signature"
+		defer os.Remove(signaturePath)
+		acquire := d.acquire.ReplaceHeader("URI", d.uri()+".gpg").ReplaceHeader("Filename", signaturePath)
+		if m.FetchWithRedirects(acquire.ReplaceHeader("Last-Modified", ""), m.selectChild).HasStatus(child.StatusDone) {
+			signature, _ = foreignfile.ReadFile(signaturePath, debian.MaxReleaseSize)
+		}
+	}
+	return m.verifyRelease(d, mirrorPath, signature)
 }
 
 func (m *method) mayBeRelayed(d *download, content []byte) bool {

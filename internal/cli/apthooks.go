@@ -43,7 +43,13 @@ func newAptHookCommands() (commands []*cobra.Command) {
 	addCommand("remove-later-lists", "Delete the lists that fail check-lists, and fail if there were any",
 		runForEachArchive(removeLaterLists))
 	addCommand("review-ahead-lists", "Return to the mirror's lists if the swarm cannot deliver the later ones",
-		runForEachArchive(reviewAheadLists))
+		func(command *cobra.Command, firstMessage child.Message) error {
+			// The previous update may have ended before its last hook.
+			return errors.Join(restoreSavedLists(command, firstMessage),
+				runForEachArchive(reviewAheadLists)(command, firstMessage))
+		})
+	addCommand("restore-saved-lists", "Undo a return to the mirror whose indexes apt has not downloaded",
+		restoreSavedLists)
 	addCommand("copy-overrides", "Renew apt's copy of the peer's hold and withdrawals",
 		runForEachArchive(copyOverrides))
 	addCommand("print-savings", "Print what peers and deltas have saved since the last such line", printSavings)
@@ -92,6 +98,15 @@ func reviewAheadLists(command *cobra.Command, firstMessage child.Message) error 
 	for _, listPath := range listPaths {
 		fmt.Fprintf(command.ErrOrStderr(), "W: pkgswarm: %s returns to the mirror's earlier version, "+
 			"because the swarm cannot deliver the files of the later one\n", filepath.Base(listPath))
+	}
+	return err
+}
+
+func restoreSavedLists(command *cobra.Command, firstMessage child.Message) error {
+	listPaths, err := aptconfig.Lists{Directory: firstMessage.ParseConfiguration().ListsDirectory()}.RestoreSuites()
+	for _, listPath := range listPaths {
+		fmt.Fprintf(command.ErrOrStderr(), "W: pkgswarm: %s keeps its later version, "+
+			"because this update has not downloaded the mirror's indexes\n", filepath.Base(listPath))
 	}
 	return err
 }

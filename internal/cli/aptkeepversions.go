@@ -9,9 +9,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod/pins"
 )
 
 // newAptKeepVersionsCommand returns a hidden command that reads the output of print-withdrawals from standard input.
+// After its failure, the hook deletes the pins.
 func newAptKeepVersionsCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "keep-versions ROOT", Short: "Pin the packages whose upgrade needs a withdrawn file",
@@ -25,7 +27,7 @@ func newAptKeepVersionsCommand() *cobra.Command {
 			if err := lines.Err(); err != nil {
 				return err
 			}
-			keptPackages, err := aptconfig.System{Root: arguments[0]}.KeepVersions(command.Context(),
+			keptPackages, err := pins.KeepVersions(command.Context(), aptconfig.System{Root: arguments[0]},
 				func(contentHash string) bool { return quotedReasons[contentHash] != "" })
 			if err != nil {
 				return fmt.Errorf("no package is pinned, so an upgrade that needs a withdrawn file will fail: %w", err)

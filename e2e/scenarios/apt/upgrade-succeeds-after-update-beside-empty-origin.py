@@ -6,7 +6,6 @@ backup. It answers requests for its state, and has no package. apt's lists are o
 Expected, on apt 3: `apt-get update && apt-get upgrade` succeeds in one of two attempts, as stock apt does with the mirror's version.
 The control restores the whole state directory.
 """
-# expected-failure: exit code 100 after 2 updates.*404
 from lib import IS_CONTROL
 
 from lib.apt import find_error

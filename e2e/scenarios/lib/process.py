@@ -46,3 +46,13 @@ def start_thread(function: Callable[..., object], *arguments: object) -> threadi
     thread = threading.Thread(target=function, args=arguments, daemon=True)
     thread.start()
     return thread
+
+
+def list_group_processes(group_id: int, program: str) -> list[int]:
+    """Returns the processes of the process group whose whole command line is program."""
+    process_ids = []
+    for directory in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if os.getpgid(int(directory.name)) == group_id and (directory / "cmdline").read_bytes() == f"{program}\0".encode():
+                process_ids.append(int(directory.name))
+    return process_ids

@@ -25,11 +25,13 @@ done
 [ "$1" != before ] || renew_copies
 apt_id=$2
 # Lists that are ahead of the mirror return to its own if the swarm cannot deliver. The update proceeds after a failure.
-if [ "$1" = before ] && can_start_program; then
-	lists_directory=''
+# If it has not downloaded the mirror's indexes, the later lists are restored.
+if can_start_program; then
+	lists_directory='' pattern='@SAVED_LIST_PREFIX@' action=restore-saved-lists
+	[ "$1" != before ] || pattern='@AHEAD_NAME@' action=review-ahead-lists
 	eval "$(run_apt_config shell lists_directory Dir::State::lists/d)"
-	for path in "$lists_directory"'@AHEAD_NAME@'*; do
-		[ ! -e "$path" ] || run_program review-ahead-lists
+	for path in "$lists_directory$pattern"*; do
+		[ ! -e "$path" ] || run_program "$action"
 		break
 	done
 fi

@@ -34,6 +34,7 @@ const (
 	signedKey     = "mirror-is-signed"
 	tlsKey        = "requires-tls"
 	indexKey      = "index"
+	missingKey    = "missing-file"
 )
 
 // Record describes a release file that apt's mirror may lack. Release 0.3.0 recorded only its paths and hashes.
@@ -51,7 +52,16 @@ type Record struct {
 	IsMirrorSigned bool
 	// IndexNames has the selected indexes that the generation had, as the end of each uncompressed list's name.
 	IndexNames []string
-	hashes     []string
+	// Missing is the last package for which apt got 404 from every source, or zero.
+	Missing MissingFile
+	hashes  []string
+}
+
+// MissingFile is a package that the lists had while they were ahead.
+type MissingFile struct {
+	SHA256 string
+	// ReleaseDate is the Date of the suite's release file at that time.
+	ReleaseDate time.Time
 }
 
 // Records has one record for each suite that is ahead. apt's sandbox user writes them.
@@ -106,6 +116,11 @@ func (r Records) Read(releasePath string) (record Record, isAhead bool) {
 		case mirrorDateKey:
 			seconds, _ := strconv.ParseInt(value, 10, 64)
 			record.MirrorDate = time.Unix(seconds, 0)
+		case missingKey:
+			var seconds int64
+			if _, err := fmt.Sscan(value, &record.Missing.SHA256, &seconds); err == nil {
+				record.Missing.ReleaseDate = time.Unix(seconds, 0)
+			}
 		case "":
 		default:
 			record.hashes = append(record.hashes, line)
@@ -119,6 +134,9 @@ func (r Records) write(record Record) error {
 		sourceKey + " " + record.SourceURI, fmt.Sprint(tlsKey, " ", record.RequiresTLS),
 		fmt.Sprint(mirrorDateKey, " ", record.MirrorDate.Unix()), fmt.Sprint(signedKey, " ", record.IsMirrorSigned),
 	})
+	if record.Missing.SHA256 != "" {
+		lines = append(lines, fmt.Sprint(missingKey, " ", record.Missing.SHA256, " ", record.Missing.ReleaseDate.Unix()))
+	}
 	for _, serverURL := range record.ServerURLs {
 		lines = append(lines, serverKey+" "+serverURL)
 	}
@@ -132,18 +150,31 @@ func (r Records) write(record Record) error {
 	return nil
 }
 
-// Save records that apt is about to get the peer's release file at peerPath. It keeps the present list's hash if that
-// is ahead, because the update may fail. Otherwise the present list is one that the source has given.
+// Save records that apt is about to get the peer's release file at peerPath. It keeps the hash of a present or
+// saved list that is ahead, because the update may fail. Any other present list is one that the source has given.
 func (r Records) Save(record Record, peerPath string) error {
 	record.hashes = []string{hashFile(peerPath)}
-	if _, isAhead := r.Read(record.ListPath); isAhead {
+	previous, isAhead := r.Read(record.ListPath)
+	if record.Missing = previous.Missing; isAhead {
 		record.hashes = append(record.hashes, hashFile(r.Lists.LocateRelease(record.ListPath)))
+	}
+	if savedHash := hashFile(r.Lists.LocateSavedList(record.ListPath)); slices.Contains(previous.hashes, savedHash) {
+		record.hashes = append(record.hashes, savedHash)
 	}
 	record.IsMirrorSigned = record.IsMirrorSigned || r.isMirrorSigned(record.ListPath)
 	if mirrorDate := r.readMirrorDate(record.ListPath); mirrorDate.After(record.MirrorDate) {
 		record.MirrorDate = mirrorDate
 	}
 	return r.write(record)
+}
+
+// RecordMissingFile notes in the record of each suite that is ahead that no source had the package with contentHash.
+func (r Records) RecordMissingFile(contentHash string) (err error) {
+	for _, record := range r.List() {
+		record.Missing = MissingFile{SHA256: contentHash, ReleaseDate: r.ReadPresent(record.ListPath).Date}
+		err = errors.Join(err, r.write(record))
+	}
+	return err
 }
 
 // readMirrorDate returns the latest Date that the suite's source has given.
@@ -207,8 +238,8 @@ func (r Records) List() (records []Record) {
 }
 
 // RemoveObsolete deletes the records of release files that apt no longer has, and the empty lists that stand for
-// skipped indexes, so that apt requests those again. It keeps a record whose MirrorDate is later than apt's lists.
-// No update may be in progress.
+// skipped indexes, so that apt requests those again. It keeps a record whose MirrorDate or missing file is later
+// than apt's lists. No update may be in progress.
 func (r Records) RemoveObsolete() (err error) {
 	for _, name := range r.Lists.ListAheadRecords() {
 		for _, path := range r.Lists.ListIndexes(name) {
@@ -216,7 +247,9 @@ func (r Records) RemoveObsolete() (err error) {
 				err = errors.Join(err, os.Remove(path))
 			}
 		}
-		if record, isAhead := r.Read(name); !isAhead && !record.MirrorDate.After(r.ReadPresent(name).Date) {
+		record, isAhead := r.Read(name)
+		date := r.ReadPresent(name).Date
+		if !isAhead && !record.MirrorDate.After(date) && !record.Missing.ReleaseDate.After(date) {
 			err = errors.Join(err, r.remove(name))
 		}
 	}
@@ -225,6 +258,9 @@ func (r Records) RemoveObsolete() (err error) {
 
 // RemoveLists deletes the lists of each suite that is ahead, and then all records. It reports whether there were any.
 func (r Records) RemoveLists() (hasRemoved bool, err error) {
+	if _, err := r.Lists.RestoreSuites(); err != nil {
+		return false, err
+	}
 	for _, record := range r.List() {
 		if err := r.Lists.ResetSuite(record.ListPath, record.MirrorDate, record.IsMirrorSigned); err != nil {
 			return hasRemoved, err
@@ -240,8 +276,9 @@ func (r Records) RemoveLists() (hasRemoved bool, err error) {
 
 // ReturnToMirror replaces the suite's lists with its release files in mirrorLists. The next update then downloads the
 // indexes, and rejects any earlier release file. After a crash, the suite is still ahead or has the mirror's files.
+// The record stays, because [aptconfig.Lists.RestoreSuites] undoes this if that update omits the suite.
 func (r Records) ReturnToMirror(record Record, mirrorLists aptconfig.Lists) error {
-	if err := r.Lists.RemoveIndexes(record.ListPath); err != nil {
+	if err := r.Lists.SaveSuite(record.ListPath); err != nil {
 		return err
 	}
 	obsoletePaths := r.Lists.ListReleaseFiles(record.ListPath)
@@ -264,5 +301,8 @@ func (r Records) ReturnToMirror(record Record, mirrorLists aptconfig.Lists) erro
 			return err
 		}
 	}
-	return cmp.Or(durable.SyncDirectory(r.Lists.Directory), r.remove(record.ListPath))
+	for _, mirrorPath := range mirrorLists.ListReleaseFiles(record.ListPath) {
+		record.MirrorDate = ReadRelease(mirrorPath).Date // A signature precedes its release file.
+	}
+	return cmp.Or(durable.SyncDirectory(r.Lists.Directory), r.write(record))
 }

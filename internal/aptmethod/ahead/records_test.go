@@ -104,17 +104,31 @@ func TestRecordKeepsTheLatestDateOfTheSourceUntilTheMirrorCatchesUp(t *testing.T
 	}
 }
 
-func TestReturnLeavesOnlyTheMirrorsReleaseFiles(t *testing.T) {
-	records, mirrorLists := createRecords(t), aptconfig.Lists{Directory: t.TempDir()}
-	record := Record{ListPath: writeFile(t, records.Lists.LocateList("s_InRelease"), formatRelease(5))}
-	writeFile(t, records.Lists.LocateList("s_main_Packages"), "")
-	testcheck.RequireNoError(t, records.Save(record, record.ListPath))
-	for _, name := range []string{"s_Release", "s_Release.gpg", "other_InRelease"} {
-		writeFile(t, mirrorLists.LocateList(name), formatRelease(4))
-	}
-	testcheck.RequireNoError(t, records.ReturnToMirror(record, mirrorLists))
-	expected := []string{"auxfiles", "s_Release", "s_Release.gpg"}
-	if actual := listNames(records); !slices.Equal(actual, expected) {
-		t.Errorf("expected %q, actual %q", expected, actual)
+func TestReturnLeavesOnlyTheMirrorsFilesUnlessAptDownloadsNoIndex(t *testing.T) {
+	for hasDownloaded, expected := range map[bool][]string{
+		true:  {"auxfiles", "s_Release", "s_Release.gpg", "s_other_Packages"},
+		false: {"auxfiles", "s_InRelease", "s_main_Packages", "pkgswarm-ahead_s_InRelease"},
+	} {
+		records, mirrorLists := createRecords(t), aptconfig.Lists{Directory: t.TempDir()}
+		listPath := writeFile(t, records.Lists.LocateList("s_InRelease"), formatRelease(5))
+		writeFile(t, records.Lists.LocateList("s_main_Packages"), "Package: a")
+		testcheck.RequireNoError(t, records.Save(Record{ListPath: listPath}, listPath))
+		for _, name := range []string{"s_Release", "s_Release.gpg", "other_InRelease"} {
+			writeFile(t, mirrorLists.LocateList(name), formatRelease(4))
+		}
+		record, _ := records.Read(listPath)
+		testcheck.RequireNoError(t, records.ReturnToMirror(record, mirrorLists))
+		if hasDownloaded {
+			writeFile(t, records.Lists.LocateList("s_other_Packages"), "Package: b")
+		}
+		_, err := records.Lists.RestoreSuites()
+		testcheck.RequireNoError(t, err)
+		if _, isAhead := records.Read(listPath); isAhead == hasDownloaded {
+			t.Errorf("hasDownloaded %t: isAhead: expected %t, actual %t", hasDownloaded, !hasDownloaded, isAhead)
+		}
+		testcheck.RequireNoError(t, records.RemoveObsolete())
+		if actual := listNames(records); !slices.Equal(actual, expected) {
+			t.Errorf("hasDownloaded %t: expected %q, actual %q", hasDownloaded, expected, actual)
+		}
 	}
 }

@@ -70,9 +70,12 @@ type Review struct {
 	Record   Record
 	Present  debian.ReleaseIdentity
 	IsOnHold bool
+	// HasDirectDownloader is set if a program is installed that requests packages only from the mirror.
+	HasDirectDownloader bool
 	// HasSelectedIndexes reports whether apt or the swarm has every index that the sources select by now.
 	HasSelectedIndexes func() bool
-	// IsServerAnswering reports whether the origin or a replica answers within the full timeout.
+	// IsServerAnswering reports whether the origin or a replica answers within the full timeout, and does not lack
+	// the missing file of the record.
 	IsServerAnswering func() bool
 	// HasPendingUpgrade reports whether an upgrade would download from this source, and the peer stores every file.
 	HasPendingUpgrade func() bool
@@ -83,7 +86,7 @@ type Review struct {
 // ReturnsToMirror reports whether the mirror's earlier release file replaces the present one. That is a rollback,
 // so the file must be no older than any that this source has given.
 func (r Review) ReturnsToMirror() bool {
-	if r.IsOnHold || r.HasSelectedIndexes() && (r.IsServerAnswering() || r.HasPendingUpgrade()) {
+	if r.IsOnHold || !r.HasDirectDownloader && r.HasSelectedIndexes() && (r.IsServerAnswering() || r.HasPendingUpgrade()) {
 		return false
 	}
 	mirror := r.FetchMirrorRelease()

@@ -88,6 +88,9 @@ func TestListsReturnOnlyIfTheSwarmCannotDeliverAndTheMirrorIsNoRollback(t *testi
 		"index is absent": {func(r *Review) {
 			r.HasSelectedIndexes, r.IsServerAnswering, r.HasPendingUpgrade = returnFalse, returnTrue, returnTrue
 		}, true},
+		"nala is installed": {func(r *Review) {
+			r.HasDirectDownloader, r.IsServerAnswering, r.HasPendingUpgrade = true, returnTrue, returnTrue
+		}, true},
 		"index is absent on hold": {func(r *Review) { r.HasSelectedIndexes, r.IsOnHold = returnFalse, true }, false},
 		"server answers":          {func(r *Review) { r.IsServerAnswering = returnTrue }, false},
 		"peer has the upgrade":    {func(r *Review) { r.HasPendingUpgrade = returnTrue }, false},

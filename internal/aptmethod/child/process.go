@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"pkgswarm/internal/aptconfig"
 )
@@ -54,6 +55,17 @@ func startCommand(command *exec.Cmd, scheme string) (Process, error) {
 func (p Process) Stop() {
 	p.sendInterrupt()
 	_ = p.command.Wait()
+}
+
+// DescribeExit is like Stop, and returns the process's status. isCrash is false for the ends that SIGINT causes.
+func (p Process) DescribeExit() (status string, isCrash bool) {
+	// interruptedExitCode is also that after a failure which the method has reported.
+	const interruptedExitCode = 100
+	p.Stop()
+	state := p.command.ProcessState
+	waitStatus, _ := state.Sys().(syscall.WaitStatus)
+	return state.String(), !state.Success() && state.ExitCode() != interruptedExitCode &&
+		waitStatus.Signal() != syscall.SIGINT
 }
 
 func (p Process) sendInterrupt() {

@@ -1,4 +1,4 @@
-package aptconfig
+package pins
 
 import (
 	"slices"
