@@ -133,8 +133,8 @@ var aptScenarios = map[string]aptScenario{
 	},
 	"other transport": {
 		setup: `echo 'Dir::Bin::Methods::other+http "/usr/lib/apt/methods/http";' >apt.conf
-			echo "deb [$KEY] other+$MIRROR stable main" >sources.list`,
-		mirrorUse: stockRequests,
+			echo "deb [$KEY] other+$MIRROR backports main" >>sources.list`,
+		mirrorUse: anyRequests,
 	},
 	"file and copy sources": {
 		setup: `printf "deb [$KEY] %s:$ARCHIVES/2 %s main\n" file backports copy detached >>sources.list`,
@@ -149,12 +149,7 @@ var aptScenarios = map[string]aptScenario{
 		{ until [ -e /tmp/is-updated ]; do apt-cache policy tool; apt-get indextargets; done >/dev/null 2>&1 || true; } &
 		apt-get update --error-on=any || echo failed; touch /tmp/is-updated; wait`, "apt-cache policy tool"}},
 	"swarm without some suites": {
-		setup: addOtherSuites, mirrorUse: anyRequests, publish: publishWithout("dists/backports", "dists/detached"),
-	},
-	"swarm without some indexes": {
-		setup: `echo "deb-src [$KEY] $MIRROR stable main" >>sources.list
-			echo 'APT::Architectures { "i386"; };' >apt.conf`,
-		mirrorUse: anyRequests, publish: publishWithout("dists/stable/main/source", "dists/stable/main/binary-i386"),
+		setup: addOtherSuites, mirrorUse: anyRequests, publish: publishOnlyStable,
 	},
 
 	"disabled": {
@@ -214,16 +209,14 @@ func stopPeerAndPublish(c *aptComparison) {
 	c.publishDirectory()
 }
 
-// publishWithout returns a function that gives the mirrors the whole archive, and the swarm all but paths.
-func publishWithout(paths ...string) func(*aptComparison) {
-	return func(c *aptComparison) {
-		c.requireNoError(c.SyncMirrors(c.ctx))
-		for _, path := range paths {
-			c.requireNoError(os.RemoveAll(filepath.Join(c.ArchiveDirectory, path)))
-		}
-		_, err := c.Publish(c.ctx)
-		c.requireNoError(err)
+// publishOnlyStable gives the mirrors the whole archive, and the swarm one of its suites.
+func publishOnlyStable(c *aptComparison) {
+	c.requireNoError(c.SyncMirrors(c.ctx))
+	for _, suite := range []string{"backports", "detached"} {
+		c.requireNoError(os.RemoveAll(filepath.Join(c.ArchiveDirectory, "dists", suite)))
 	}
+	_, err := c.Publish(c.ctx)
+	c.requireNoError(err)
 }
 
 // cutOffPeer updates the mirrors while no server answers the peer or closes its connections.

@@ -40,8 +40,8 @@ func (s System) removeScripts() error {
 	return removeInOrder(otherPaths...)
 }
 
-// hasRunningFrontend reports whether a process in the system's root has loaded apt's library. An apt or apt-get that
-// has started this process does not count, because it has finished its downloads.
+// hasRunningFrontend reports whether a process with the system's /etc/apt has loaded apt's library. An apt or apt-get
+// that has started this process does not count, because it has finished its downloads.
 func (s System) hasRunningFrontend() bool {
 	readProcessFile := func(processID, name string) []byte {
 		content, _ := os.ReadFile(filepath.Join("/proc", processID, name)) // The process may have exited.
@@ -58,11 +58,11 @@ func (s System) hasRunningFrontend() bool {
 		}
 		processID = string(match[1])
 	}
-	rootInfo, _ := os.Stat(s.Root)
+	directoryInfo, _ := os.Stat(s.resolvePath("etc/apt"))
 	processPaths, _ := filepath.Glob("/proc/[0-9]*")
 	return slices.ContainsFunc(processPaths, func(path string) bool {
-		info, _ := os.Stat(filepath.Join(path, "root"))
-		return os.SameFile(info, rootInfo) && !slices.Contains(finishedIDs, filepath.Base(path)) &&
+		info, _ := os.Stat(filepath.Join(path, "root/etc/apt"))
+		return os.SameFile(info, directoryInfo) && !slices.Contains(finishedIDs, filepath.Base(path)) &&
 			bytes.Contains(readProcessFile(filepath.Base(path), "maps"), []byte("/libapt-pkg."))
 	})
 }

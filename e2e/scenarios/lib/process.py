@@ -1,6 +1,7 @@
 """Commands and threads."""
 
 import contextlib
+import os
 import signal
 import subprocess
 import threading
