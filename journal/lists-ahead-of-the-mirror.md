@@ -48,6 +48,25 @@ With no pending upgrade, the peer has nothing that the later lists are needed fo
 They also return if the sources select an index that the generation lacks. The update that follows then applies the usual rule for going ahead.
 "Listed, selected and not in apt's lists" would be true for `binary-all` at every update with a stopped peer, so the record names the indexes that the generation had.
 
+### An update that omits the suite
+
+The hook cannot know which sources a frontend will update, and it deleted the suite's indexes.
+
+| Option | Result |
+|---|---|
+| Keep the indexes, beside a backdated release file | Not built. The check of a hold would take later indexes for earlier ones. |
+| Download the mirror's indexes in the hook | Not built. apt cannot be limited to one source without a copy of its options. |
+| Save the lists in `auxfiles` | Not built. apt's sandbox user could replace them. |
+| Rename them within the lists directory, and restore them if apt has downloaded no index | Chosen. It needs room for both versions during that update. |
+
+### A server that answers and lacks the packages
+
+| Option | Result |
+|---|---|
+| Ask the servers for the pending upgrade at each update | Not built. It adds a run of apt's resolver, and the update that follows would go ahead again. |
+| Never go ahead to a release after a 404 | Not built. One lagging replica would delay a fix until the next publish. |
+| Record the failed package, and add it to the probe | Chosen. The same probe decides the return and the next lead, and passes once the file is back. |
+
 ## The swarm disappears between the update and the upgrade
 
 apt has then chosen a version and a hash, and no reachable machine has those bytes. A method can only deliver them or fail.

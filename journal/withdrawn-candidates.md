@@ -27,7 +27,27 @@ Leaving that upgrade unpinned was rejected, because a plain upgrade would then s
 
 The hook also runs after dpkg if a pinned package has changed, because the pins would otherwise select the old version of a removed one.
 
+## From plans to relations
+
+Comparing plans made the pins depend on one resolver and one command. A model tester showed four shapes in which that fails, and generated
+random graphs of 7 packages: with `Breaks`, apt 2.6 got no pins in 46 of 93, because its resolver gives up on `NAME=INSTALLED`.
+
+| Option | Result |
+|---|---|
+| Plan with pins instead of arguments | Not built. A plan still omits a phased update and a package that it removes, and it cannot say which upgrade causes a removal. |
+| Pin a withdrawn new package too | Not built. apt would select another alternative, and an explicit request would lack the reason. |
+| Follow the relations of each candidate | Chosen. No wrong or missing pin in 28 graphs of that generator on each apt. |
+
+A candidate is blocked if it is withdrawn, if apt would install a blocked package for it, or if it is incompatible with the installed version of
+a blocked package. The repeated plans for removals are gone. One plan remains, as the check of the pins.
+Where several packages provide a new virtual dependency, one blocked provider blocks it, because frontends choose differently.
+The first version, which compared plans, is in f6a9f37a.
+
 ## Cost
+
+With 60,000 packages and a kept one, on apt 3 and a loaded host, the hook took 1.4 to 2.0 s, and 1.2 to 1.6 s when it compared plans (8 runs each).
+
+The remaining figures are those of the version that compared plans.
 
 The hook's time after an update, in seconds, on apt 3. Each cell is the median of three runs, beside other load.
 
@@ -45,4 +65,4 @@ While the lists have a withdrawn file, each update also makes the query for with
 
 The lists need SHA-256 hashes. The machine must know the withdrawal at the update, and be able to start pkgswarm. Otherwise the upgrade fails with the reason, as before.
 
-Tests: `e2e/scenarios/withdrawal/withdrawal-keeps-other-upgrades.py`, `withdrawn-candidate-keeps-installed-version.py`.
+Tests: `TestOnlyCandidatesThatNeedAWithdrawnFileAreBlocked`, `e2e/scenarios/withdrawal/withdrawal-keeps-other-upgrades.py`, `withdrawn-candidate-keeps-installed-version.py`.

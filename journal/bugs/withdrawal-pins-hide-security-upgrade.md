@@ -4,5 +4,6 @@
 - **Symptom:** `unattended-upgrade` exited 0 without the version of the security suite, because a later one in another suite was withdrawn.
 - **Cause:** The pins excluded every other version.
 - **Fix:** The hook writes no pins if one would hide an upgrade from an index that lacks the candidate. `apt upgrade` then fails with the reason, as in 0.3.0.
-- **Open:** With `--security`, the withdrawn version is not apt's default candidate, so the hook does not see it. Not tried: it cannot know which suites a frontend allows, and so cannot check such a pin for removals.
+- **Second fix:** A withdrawn upgrade that is not the candidate is excluded too (`--security`). That changes no candidate, so it removes nothing.
+- **Open:** `--apt`. Pins apply to every frontend, so they either hide the security upgrade or make `apt upgrade` select another version.
 - **Test:** `e2e/scenarios/withdrawal/withdrawal-keeps-security-upgrades.py`

@@ -2,7 +2,8 @@
 """P6: "apt disable" leaves a working apt, also for a frontend that has already read its configuration.
 
 Trigger: a process with libapt, such as packagekitd, aptitude or an apt at its prompt, starts before `pkgswarm apt disable`,
-and downloads after it. Expected, on apt 2.6 and apt 3: it installs the package. The control omits the disable.
+and downloads after it. Expected, on apt 2.6 and apt 3: it installs the package, and a later `apt enable` leaves apt's own
+methods unchanged. The control omits the disable.
 """
 from lib import IS_CONTROL
 
@@ -28,6 +29,11 @@ def check_promise():
             print(result.output)
             if machine.get_installed_version("hello") != "1":
                 errors.append(f"{release}: hello is not installed: {result.output.strip().splitlines()[-1][:120]}")
+            method_path = machine.root / "usr/lib/apt/methods/http"
+            content = method_path.read_bytes()
+            machine.enable_peer(peer)
+            if method_path.read_bytes() != content or (machine.root / "etc/apt/pkgswarm-methods/http").is_symlink():
+                errors.append(f"{release}: apt enable has not replaced the link to {method_path}")
         return not errors, "; ".join(errors) or "hello is installed"
 
 

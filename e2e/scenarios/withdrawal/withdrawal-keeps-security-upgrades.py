@@ -3,9 +3,12 @@
 
 `security` has version 2 of `faulty` and of `other`, and `updates` has version 3 of `faulty`.
 Trigger: version 3 is withdrawn, which unattended-upgrade would never select. Expected: both packages get version 2, as with stock apt.
-With --security, version 2 of `faulty` is withdrawn instead. Expected: `other` gets version 2. The control withdraws nothing.
+With --security, version 2 of `faulty` is withdrawn instead. Expected: `other` gets version 2.
+With --apt, `apt-get upgrade` runs beside the withdrawn version 3. Expected: `faulty` stays, and `other` gets version 2.
+The control withdraws nothing.
 """
-# variants: --security
+# variants: --security --apt
+# expected-failure --apt: actual \['1', '1'\]; exit code 100
 from lib import IS_CONTROL
 
 import sys
@@ -14,6 +17,7 @@ from lib.check import run_check
 from lib.site import start_site
 
 WITHDRAWN_VERSION = "2" if "--security" in sys.argv else "3"
+USES_APT = "--apt" in sys.argv
 
 
 def check_promise():
@@ -27,9 +31,9 @@ def check_promise():
         machine.enable_peer(site.start_peer()).require_success("apt-get update && apt-get --yes install faulty=1 other=1")
         if not IS_CONTROL:
             site.cluster.origin.run_command("withdraw", f"pool/main/faulty_{WITHDRAWN_VERSION}_amd64.deb")
-        result = machine.run_script("apt-get update && unattended-upgrade --verbose")
+        result = machine.run_script(f"apt-get update && {'apt-get --yes upgrade' if USES_APT else 'unattended-upgrade --verbose'}")
         print(result.output)
-        expected = ["1" if WITHDRAWN_VERSION == "2" and not IS_CONTROL else "2", "2"]
+        expected = ["1" if (USES_APT or WITHDRAWN_VERSION == "2") and not IS_CONTROL else "3" if USES_APT else "2", "2"]
         actual = [machine.get_installed_version(name) for name in ("faulty", "other")]
         return actual == expected, f"versions of faulty and other: expected {expected}, actual {actual}; exit code {result.returncode}"
 

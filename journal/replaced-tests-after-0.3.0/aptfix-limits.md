@@ -1,0 +1,7 @@
+# Tests of pins and of lists that are ahead
+
+| Test | Change |
+|---|---|
+| `withdrawal/withdrawn-recommendation-keeps-other-upgrades.py`, `apt/upgrade-succeeds-after-update-beside-empty-origin.py` | Each lost its markers. |
+| `withdrawal/withdrawal-keeps-security-upgrades.py` | `--security` lost its marker. The new variant `--apt` shows what remains. |
+| `TestReturnLeavesOnlyTheMirrorsReleaseFiles` | It is now `TestReturnLeavesOnlyTheMirrorsFilesUnlessAptDownloadsNoIndex`. It compares the whole directory after the update instead of before it, because the saved lists and the record stay until then. |
