@@ -36,3 +36,6 @@ An ordinary peer keeps its own retired entries, as P3 requires. An expiry that r
 `rotate-key --offline --stolen` on an origin whose backup precedes the withdrawal does not learn the expiry, so the file is listed again.
 The only record of the expiry is signed by the stolen key, and a forged one looks the same. Taking it over would let a thief end every retained file for good,
 after the rotation. Counting the generations since the backup does not help, because a thief can publish those too.
+
+At first each expiry replaced that generation. A model tester raised `--retained-generations`, so the next expiry lowered it and a file returned
+(`withdrawal/second-expiry-keeps-first-in-effect.py`). It now decreases only with a new epoch.

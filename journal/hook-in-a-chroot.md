@@ -19,10 +19,13 @@ By the source of apt 3, every hook runs after `chroot`: `DPkg::Pre-Invoke`, `Pre
 | Move the root below the working directory with `nsenter --root --wd` | It worked on Debian 12. util-linux 2.41 refuses to run without a namespace. |
 | **The same with `unshare --root=/usr --wd=.`, or with perl if that is missing or forbidden** | Chosen. It needs only the privilege that apt has just used, and works with a relative path and in a user namespace. |
 
-`..` then leads to the chroot's ancestors. The nearest with `/usr/lib/apt` is apt's root, and the hook goes no further.
-Whoever can create that path in an ancestor can also replace the chroot, except in a sticky directory, where `usr` must therefore belong to the hook's user.
+`..` then leads to the chroot's ancestors. apt's root is the one with `/usr/lib/apt` below which the chroot has its configured path.
+For a relative path or a symbolic link, it is the nearest that has the script. The first version took the nearest with apt, and a model tester showed
+that this skips the check in a chroot below another Debian root (`withdrawal/chroot-below-another-root-is-checked.py`).
+Whoever can create those paths in an ancestor can also replace the chroot, except in a sticky directory, where `usr` and `etc` must therefore belong to the hook's user.
 
 ## What remains
 
 No mechanism reaches apt's root from every chroot, because that need only contain `sh` and dpkg. The hook fails instead of skipping the check if the chroot
-has neither `unshare` nor perl, if its `/usr` is not merged, or if another user has created `usr/lib/apt` in a sticky ancestor. Mounting `/proc` avoids that.
+has neither `unshare` nor perl, or if its `/usr` is not merged. Mounting `/proc` avoids that.
+By reading, a chroot without `/proc` that is named by a relative path or a link, and lies inside a further root with pkgswarm, gets that root's check.

@@ -22,10 +22,12 @@ func formatInstallHook(scriptPath string) string {
 		// A container's seccomp filter may forbid unshare.
 		`run() { if unshare true 2>/dev/null; then unshare --root=/usr --wd=. $@;`,
 		`else perl -e 'chroot q(/usr) and exec @ARGV; exit 2' $@; fi; };`,
-		// apt's root is the nearest ancestor with apt. Only in a sticky directory can a user create that path
-		// without being able to replace the chroot itself.
-		`root=$(run /bin/sh -c 'd=..; until [ -d $d/usr/lib/apt ]; do [ $d -ef $d/.. ] && exit 1; d=$d/..; done;`,
-		`[ ! -k $d ] || { [ -O $d/usr ] && [ ! -L $d/usr ]; } && echo $d' 2>/dev/null) ||`,
+		// apt's root is the ancestor below which the chroot has its configured path, or else the nearest with the
+		// script. Only in a sticky directory can a user create that without being able to replace the chroot itself.
+		`root=$(run /bin/sh -c 'set -f; IFS= d=. r=; owns() { [ -O $d/$1 ] && [ ! -L $d/$1 ]; };`,
+		`until [ $d -ef $d/.. ]; do d=$d/..; [ ! -k $d ] || { owns usr && owns etc; } || continue;`,
+		`[ -d $d/usr/lib/apt ] && [ $d/$1 -ef . ] && r=$d && break; [ -x $d$0 ] && r=${r:-$d}; done;`,
+		`echo ${r:?}' $hook $target 2>/dev/null) ||`,
 		`{ echo pkgswarm needs /proc in DPkg::Chroot-Directory >&2; exit 1; };`,
 		`run /sbin/chroot $root test ! -x $hook && run_here;`,
 		`run /sbin/chroot $root $hook $PPID; }`,

@@ -134,7 +134,8 @@ func (o *origin) editRoster(ctx context.Context, change RosterChange) (result Ro
 		return result, err
 	}
 	if len(change.ExpireWithdrawals) > 0 {
-		result.Roster.LastExpiredGeneration = max(1, o.catalog.FindLastExpiredGeneration(o.RetainedGenerations))
+		result.Roster.LastExpiredGeneration = max(1, current.LastExpiredGeneration,
+			o.catalog.FindLastExpiredGeneration(o.RetainedGenerations))
 	}
 	result.Roster.RecordChanges(current, time.Now(), listAssignedSettings(change, result)...)
 	if current.Validate() != nil {

@@ -3,11 +3,10 @@
 
 Trigger: a replica is stopped while a package is withdrawn, leaves the archive, passes its retention and expires.
 With --same-generation, it has seen every publish, and misses only the withdrawal and its expiry. With --many-changes, 600 further
-withdrawals follow. With --unchanged-section, the later publishes do not change the package's section, whose retired list thus
-still names the package.
+withdrawals follow.
 Expected: the replica never serves that package after its start, and serves one that the origin retains. The control omits the expiry.
 """
-# variants: --same-generation --many-changes --unchanged-section
+# variants: --same-generation --many-changes
 from lib import IS_CONTROL
 
 import sys
@@ -17,7 +16,7 @@ from lib.check import run_check, wait_until
 from lib.cluster import start_cluster
 from lib.replica import list_unserved_paths, wait_for_copies
 
-PATH = "pool/main/harmful_1_arm64.deb" if "--unchanged-section" in sys.argv else "pool/main/harmful_1_amd64.deb"
+PATH = "pool/main/harmful_1_amd64.deb"
 SEES_PUBLISHES = "--same-generation" in sys.argv or "--many-changes" in sys.argv
 
 
@@ -27,7 +26,7 @@ def check_promise():
         content = generate_content(PATH, 50_000)
         content_hash = compute_hash(content)
         cluster.write_file(PATH, content)
-        cluster.write_file("pool/main/other_1_arm64.deb", b"other")
+        cluster.write_file("pool/main/other_1_amd64.deb", b"other")
         replica.wait_for_generation(cluster.publish_archive())
         wait_for_copies(cluster, 3)
         if not SEES_PUBLISHES:

@@ -100,7 +100,7 @@ func (b *builder) stageGeneration(ctx context.Context) (*revision, error) {
 	if b.LostParent != nil {
 		next.HistoryStart = HistoryStart{Generation: head.Generation, NextPieceNumber: head.NextPieceNumber}
 	}
-	next.Expiry = b.expiry
+	stager.applyExpiry(b.expiry)
 	if b.skipsExpiry() {
 		stager.revokeRetired()
 	}

@@ -104,9 +104,7 @@ func (c *Catalog) stageHead(
 	if err != nil {
 		return nil, err
 	}
-	if !expiry.Time.IsZero() {
-		stager.next.Expiry = expiry
-	}
+	stager.applyExpiry(expiry)
 	if revokesRetired {
 		stager.revokeRetired()
 	}

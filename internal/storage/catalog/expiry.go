@@ -17,6 +17,17 @@ func (r *revision) precedesExpiry(expiry index.Expiry) bool {
 	return r.head.Generation > 0 && expiry.Time.After(r.head.Time) && !expiry.Time.Equal(r.Expiry.Time)
 }
 
+// applyExpiry ignores a zero expiry. A roster that release 0.3.0 has signed lacks the generation, so that decreases
+// only with a new epoch, before which a thief may have signed it.
+func (s *stager) applyExpiry(expiry index.Expiry) {
+	if s.base.precedesEpochOf(s.next.head) {
+		s.next.Expiry = expiry
+	} else if !expiry.Time.IsZero() {
+		expiry.LastExpiredGeneration = max(expiry.LastExpiredGeneration, s.base.Expiry.LastExpiredGeneration)
+		s.next.Expiry = expiry
+	}
+}
+
 // hasBuiltGeneration reports whether r knows exactly which entries were retired by generation.
 func (r *revision) hasBuiltGeneration(generation uint64) bool {
 	releasedIndex, isFound := r.searchGeneration(generation)
