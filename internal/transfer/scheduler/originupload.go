@@ -108,9 +108,6 @@ func (s *Scheduler) computeOriginPriority(sub *subscription) float64 {
 	b := sub.blob
 	priority := originPopularityWeight*math.Log2(float64(max(b.peakSubscriberCount, 1))) -
 		math.Log2(float64(b.pieceCount+4))
-	if b.isMirrorMiss && b.Size >= largeBlobSize && kCrit*float64(b.countUnsent()) >= float64(s.unsent*len(b.subscriptions)) && kCrit > 0 {
-		priority = max(priority, kBonus)
-	}
 	if b.isMirrorMiss {
 		priority += mirrorMissBonus
 	}
@@ -197,12 +194,6 @@ func (s *Scheduler) maintainOriginUploads() {
 	maps.DeleteFunc(s.sentRecords, func(key index.BlobKey, record *sentRecord) bool {
 		return s.now-record.updatedAt > sentRecordLifetime
 	})
-	s.unsent = 0
-	for _, b := range s.blobs {
-		if b.isMirrorMiss {
-			s.unsent += b.countUnsent()
-		}
-	}
 	for _, n := range s.neighbors.values {
 		for _, sub := range n.subscriptions.values {
 			b := sub.blob
@@ -216,8 +207,4 @@ func (s *Scheduler) maintainOriginUploads() {
 			s.sendProbe(n)
 		}
 	}
-}
-
-func (b *blobState) countUnsent() int {
-	return (b.pieceCount - int(b.origin.covered.Count())) * b.PieceSize()
 }
