@@ -65,7 +65,7 @@ func (s *Scheduler) shouldCache(d *download) bool {
 
 // maintainCaching reports whether the relay d continues without subscribers.
 func (s *Scheduler) maintainCaching(d *download) bool {
-	if !d.isCaching() || !s.shouldCache(d) {
+	if !d.isCaching() || !s.shouldCache(d) || s.isSwarmBusy() {
 		d.relay.isSubscribedAsCache = false
 		return false
 	}
@@ -89,9 +89,10 @@ func (s *Scheduler) canCache() bool {
 		s.downlink.awaitedBytes == 0
 }
 
-// addCacheRequest follows the completion of d.
+// addCacheRequest follows the completion of d. In a storm, the machines that need its blob are already fetching it.
 func (s *Scheduler) addCacheRequest(d *download) {
-	if d.request.answered && s.lacksSources(d, targetSourceCount-1) && len(s.cacheRequests) < maxCacheRequests {
+	if d.request.answered && s.lacksSources(d, targetSourceCount-1) && len(s.cacheRequests) < maxCacheRequests &&
+		!s.isSwarmBusy() {
 		s.cacheRequests = append(s.cacheRequests, &cacheRequest{key: d.Key})
 	}
 }

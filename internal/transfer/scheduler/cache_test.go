@@ -148,3 +148,45 @@ func TestWaitForAPackageThatMayOnlyBeCachedKeepsTheStrictFloor(t *testing.T) {
 		}
 	}
 }
+
+// addDownloadingNeighbors adds neighborCount neighbors that subscribe to the blob with key.
+func (r *recorder) addDownloadingNeighbors(neighborCount int, key index.BlobKey) {
+	for id := range discovery.PeerID(neighborCount) {
+		r.AddNeighbor(100+id, RemoteNeighbor)
+		r.HandleMessage(100+id, &sessionpb.Message{SubscribedKeys: []uint64{uint64(key)}})
+	}
+}
+
+func TestBusySwarmCachesNothing(t *testing.T) {
+	for downloaderCount, expected := range map[int]bool{minRelayFanOut - 1: true, minRelayFanOut: false} {
+		r := newSwarmRecorder(minCachingSwarmSize)
+		r.addDownloadingNeighbors(downloaderCount, 500)
+		r.start(Download{Blob: missingBlob}, discovery.FileReply{})
+		r.StopDownload(missingBlob.Key, true)
+		r.start(Download{Blob: seededBlob, Relay: true}, discovery.FileReply{HolderCount: 1})
+		r.advanceBy(time.Second)
+		hasRequest, continuesRelay := len(r.listCacheRequestReceivers()) > 0, len(r.endErrors) == 0
+		if hasRequest != expected || continuesRelay != expected {
+			t.Errorf("%d downloaders: expected caching %v, actual request %v and relay %v",
+				downloaderCount, expected, hasRequest, continuesRelay)
+		}
+	}
+}
+
+func TestBusySwarmRelaysOnlyAFileThatNeedsManyUplinks(t *testing.T) {
+	for _, test := range []struct {
+		size            int64
+		downloaderCount int
+		expected        bool
+	}{{1 << 20, minRelayFanOut - 1, true}, {1 << 20, minRelayFanOut, false}, {10 << 20, minRelayFanOut, true}} {
+		r, blob := newRecorder(), index.Blob{Key: 1000, Size: test.size}
+		r.addDownloadingNeighbors(test.downloaderCount, 500)
+		r.HandleMessage(100, &sessionpb.Message{SubscribedKeys: []uint64{uint64(blob.Key)}})
+		r.receive(&sessionpb.Message{ListenPort: 1})
+		r.start(Download{Blob: blob}, discovery.FileReply{OriginAccess: true})
+		r.advanceBy(time.Second)
+		if actual := len(r.listCacheRequestReceivers()) > 0; actual != test.expected {
+			t.Errorf("%+v: actual relay request %v", test, actual)
+		}
+	}
+}

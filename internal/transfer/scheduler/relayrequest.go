@@ -18,6 +18,8 @@ const (
 	uplinksPerNATRelay  = 0.25
 	// From largeUplinkCount needed uplinks, a blob gets relays even if it has holders or most neighbors download it.
 	largeUplinkCount = 3
+	// Neighbors count as idle while fewer than one in neighborsPerDownloader downloads.
+	neighborsPerDownloader = 3
 )
 
 // relayRequests lists the neighbors that a download has asked to relay its blob.
@@ -93,6 +95,10 @@ func (s *Scheduler) needsFastRelay(d *download, uplinkCount float64) bool {
 	if len(d.subscriptions) == 0 || len(d.relayRequests.neighbors) >= limit {
 		return false
 	}
+	if uplinkCount < largeUplinkCount && s.isSwarmBusy() {
+		// The relay's uplink is full anyway, and its copy would displace a needed one.
+		return false
+	}
 	if d.request.holderCount == 0 {
 		// Relays add nothing to a blob that most neighbors download anyway.
 		isCommon := 3*d.peakSubscriberCount > 2*s.countDownloadingNeighbors() && uplinkCount < largeUplinkCount
@@ -101,6 +107,16 @@ func (s *Scheduler) needsFastRelay(d *download, uplinkCount float64) bool {
 	// The downloaders forward what a single holder sends without help.
 	return d.request.holderCount > 1 && d.subscriberCount > 1 &&
 		d.level >= extendedLevel && uplinkCount > largeUplinkCount
+}
+
+// hasIdleNeighbors reports whether fewer than one in neighborsPerDownloader neighbors downloads.
+func (s *Scheduler) hasIdleNeighbors() bool {
+	return neighborsPerDownloader*s.countDownloadingNeighbors() < len(s.neighbors.values)
+}
+
+// isSwarmBusy reports whether so many neighbors download that optional copies compete with theirs.
+func (s *Scheduler) isSwarmBusy() bool {
+	return !s.hasIdleNeighbors() && s.countDownloadingNeighbors() >= minRelayFanOut
 }
 
 // isNATBlocked reports whether NATs leave too few sources to d or, for a relay, to one of its subscribers.

@@ -27,8 +27,6 @@ const (
 	// A download delays the end if it needs over minEndDelay, and the downlink under maxEndTime for the whole wait.
 	minEndDelay = time.Second
 	maxEndTime  = 3 * time.Second
-	// Neighbors count as idle while fewer than one in neighborsPerDownloader downloads.
-	neighborsPerDownloader = 3
 )
 
 // seedUse is a download's use of seeds.
@@ -42,8 +40,7 @@ type seedUse struct {
 // that the mirrors lack, while most neighbors are idle.
 func (s *Scheduler) isFirstDownload(d *download) bool {
 	return s.now < s.spare.mirrorsLackUntil && d.hasClient() && !d.isIndex && d.hasFewSources() &&
-		s.tracker.swarmSize >= minCachingSwarmSize &&
-		neighborsPerDownloader*s.countDownloadingNeighbors() < len(s.neighbors.values)
+		s.tracker.swarmSize >= minCachingSwarmSize && s.hasIdleNeighbors()
 }
 
 // hasFewSources also limits the number of the seeds of one blob, each of which has a session at a content server.
