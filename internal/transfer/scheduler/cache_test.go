@@ -172,21 +172,3 @@ func TestBusySwarmCachesNothing(t *testing.T) {
 		}
 	}
 }
-
-func TestBusySwarmRelaysOnlyAFileThatNeedsManyUplinks(t *testing.T) {
-	for _, test := range []struct {
-		size            int64
-		downloaderCount int
-		expected        bool
-	}{{1 << 20, minRelayFanOut - 1, true}, {1 << 20, minRelayFanOut, false}, {10 << 20, minRelayFanOut, true}} {
-		r, blob := newRecorder(), index.Blob{Key: 1000, Size: test.size}
-		r.addDownloadingNeighbors(test.downloaderCount, 500)
-		r.HandleMessage(100, &sessionpb.Message{SubscribedKeys: []uint64{uint64(blob.Key)}})
-		r.receive(&sessionpb.Message{ListenPort: 1})
-		r.start(Download{Blob: blob}, discovery.FileReply{OriginAccess: true})
-		r.advanceBy(time.Second)
-		if actual := len(r.listCacheRequestReceivers()) > 0; actual != test.expected {
-			t.Errorf("%+v: actual relay request %v", test, actual)
-		}
-	}
-}

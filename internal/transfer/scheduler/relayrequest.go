@@ -95,10 +95,6 @@ func (s *Scheduler) needsFastRelay(d *download, uplinkCount float64) bool {
 	if len(d.subscriptions) == 0 || len(d.relayRequests.neighbors) >= limit {
 		return false
 	}
-	if uplinkCount < largeUplinkCount && s.isSwarmBusy() {
-		// The relay's uplink is full anyway, and its copy would displace a needed one.
-		return false
-	}
 	if d.request.holderCount == 0 {
 		// Relays add nothing to a blob that most neighbors download anyway.
 		isCommon := 3*d.peakSubscriberCount > 2*s.countDownloadingNeighbors() && uplinkCount < largeUplinkCount
