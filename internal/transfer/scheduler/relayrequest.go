@@ -112,7 +112,7 @@ func (s *Scheduler) hasIdleNeighbors() bool {
 
 // isSwarmBusy reports whether so many neighbors download that optional copies compete with theirs.
 func (s *Scheduler) isSwarmBusy() bool {
-	return !s.hasIdleNeighbors() && s.countDownloadingNeighbors() >= minRelayFanOut
+	return s.countDownloadingNeighbors() >= max(minRelayFanOut, len(s.neighbors.values)/2)
 }
 
 // isNATBlocked reports whether NATs leave too few sources to d or, for a relay, to one of its subscribers.
