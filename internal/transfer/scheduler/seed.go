@@ -40,7 +40,7 @@ type seedUse struct {
 // that the mirrors lack, while most neighbors are idle.
 func (s *Scheduler) isFirstDownload(d *download) bool {
 	return s.now < s.spare.mirrorsLackUntil && d.hasClient() && !d.isIndex && d.hasFewSources() &&
-		s.tracker.swarmSize >= minCachingSwarmSize && s.hasIdleNeighbors()
+		s.tracker.swarmSize >= minCachingSwarmSize && !s.spare.hasSeenStorm && s.hasIdleNeighbors()
 }
 
 // hasFewSources also limits the number of the seeds of one blob, each of which has a session at a content server.
