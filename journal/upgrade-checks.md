@@ -46,6 +46,7 @@ Each had no exporting replica, and its preceding phase had downloaded the large 
 the last client's copy. They are probably relays that take first copies from servers until their subscriber has verified the file and unsubscribed.
 The phase starts at once, and so counts those bytes. Neither the cause nor whether 0.2.1 does the same is established, and no test reproduces it.
 The schedule is unchanged: a wait for idle peers before the phase would pass, but hide the waste.
+[A later fix](bugs/relay-takes-first-copies-that-nobody-needs.md) removed a cause that fits.
 
 ## Upgrades and old state
 

@@ -45,3 +45,13 @@ func TestFirstMachinesOfAStaggeredStormFollowTheirBounds(t *testing.T) {
 		})
 	}
 }
+
+// A fifth of this trace's machines are reachable, so those behind symmetric NATs have few seeds.
+func TestStaggeredStormWithFewReachablePeersKeepsItsJobLimits(t *testing.T) {
+	t.Parallel()
+	trace := workload.GenerateStaggeredStorm(workload.NewStormConfig(3, 100))
+	trace.RemoveUpgradesAfter(15 * time.Second)
+	lateness := runWithoutFailure(t, trace, Config{}).ComputeJobLateness(workload.Scenario{}.ComputeTargets(trace))
+	testcheck.ExpectKnownIssue(t, lateness.LateCount <= 5 && lateness.VeryLateCount == 0,
+		"expected at most 5 late jobs and no very late one, actual %v", lateness)
+}
