@@ -65,7 +65,8 @@ type method struct {
 // Run is the method for scheme, until input ends or ctx is canceled. The capabilities have been
 // sent already. Run drops the process's privileges, and the process must exit when it returns.
 func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) error {
-	fromApt := bufio.NewReader(input)
+	observedInput := &aptInput{reader: input}
+	fromApt := bufio.NewReader(observedInput)
 	firstMessage, err := child.ReadMessage(fromApt)
 	if errors.Is(err, io.EOF) {
 		return nil // apt starts each method once only to read its capabilities.
@@ -100,6 +101,7 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 	}
 	p := newProcess(scheme, firstMessage, output, client)
 	defer p.close()
+	p.installation.input = observedInput
 	if isHTTPScheme(scheme) {
 		if err := p.credentialChildren.LoadCredentials(); err != nil {
 			return err

@@ -37,6 +37,7 @@ func formatSiblingAddress(processID string) string {
 // serveSiblings sends the requested packages to each sibling that connects, once apt has sent its whole list.
 func (i *installation) serveSiblings() {
 	i.waitForBatch(-1)
+	i.input.waitUntilIdle()
 	listener, err := net.Listen("unix", formatSiblingAddress(fmt.Sprint(os.Getpid())))
 	if err != nil {
 		return
@@ -65,15 +66,16 @@ func (m *method) requeueRequest(d *download) {
 	m.sendToApt(d, child.NewMessage(child.StatusRedirect, d.uri()).WithHeader("New-URI", d.uri()))
 }
 
-// waitForSiblings returns when each sibling has its requests in two scans in a row, or after siblingTimeout.
-// One scan is not atomic, so it can miss a request that moves between two processes.
-func waitForSiblings() {
-	const requiredScanCount = 2
+// waitForSiblings returns the siblings' packages once each has its requests in two scans in a row. isComplete is false
+// after siblingTimeout. One scan is not atomic, so it can miss a request that moves between two processes.
+func waitForSiblings() (packages []requestedPackage, isComplete bool) {
 	deadline := time.Now().Add(siblingTimeout)
-	for scanCount := 0; scanCount < requiredScanCount && time.Now().Before(deadline); {
-		scanCount++
-		if _, isComplete := querySiblings(); !isComplete {
-			scanCount = 0
+	for wasComplete := false; ; wasComplete = isComplete {
+		isLate := time.Now().After(deadline)
+		if packages, isComplete = querySiblings(); isComplete && wasComplete || !isComplete && isLate {
+			return packages, isComplete
+		}
+		if !isComplete {
 			time.Sleep(requestBatchInterval)
 		}
 	}
@@ -89,7 +91,8 @@ func querySiblings() (packages []requestedPackage, isComplete bool) {
 		case aptconfig.IsMethodCommandLine(commandLine):
 			siblingPackages, err := fetchPackages(processID, deadline)
 			packages = append(packages, siblingPackages...)
-			isComplete = isComplete && !errors.Is(err, syscall.ECONNREFUSED)
+			isComplete = isComplete && !errors.Is(err, syscall.ECONNREFUSED) &&
+				!errors.Is(err, os.ErrDeadlineExceeded)
 		case commandLine == "":
 			// The process is in execve, or has exited.
 			isComplete = isComplete && !isProcessBusy(processID)

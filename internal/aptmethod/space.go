@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/aptconfig"
@@ -63,7 +64,9 @@ type installation struct {
 	readInstalledSizes func() aptprotocol.InstalledSizes
 	listCached         func() []requestedPackage
 	siblingServer      sync.Once
-	siblingWait        sync.Once
+	input              *aptInput
+	// hasSilentSibling is set once the packages of a sibling are unknown after siblingTimeout.
+	hasSilentSibling atomic.Bool
 
 	mutex    sync.Mutex
 	packages []requestedPackage
@@ -119,7 +122,7 @@ func (i *installation) hasPlainSpace(d *download, requiredSpace int64) bool {
 }
 
 // estimateSpace returns the value of [Request.RequiredSpace]. It includes the packages of apt's other methods,
-// and the unpacked size of those in its cache.
+// and the unpacked size of those in its cache. If a method does not report its packages, only ample space suffices.
 func (i *installation) estimateSpace(stateDirectory string) int64 {
 	getDownloadSize := func(requested requestedPackage) int64 { return requested.Size }
 	downloadSize := sumPackageSizes(i.listPackages(), getDownloadSize)
@@ -129,8 +132,16 @@ func (i *installation) estimateSpace(stateDirectory string) int64 {
 		return aptprotocol.EstimateInstallationSpace(downloadSize, 0)
 	}
 	installedSizes := i.readInstalledSizes()
-	i.siblingWait.Do(waitForSiblings)
-	siblingPackages, _ := querySiblings()
+	i.input.waitUntilIdle()
+	var siblingPackages []requestedPackage
+	isComplete := false
+	if !i.hasSilentSibling.Load() {
+		siblingPackages, isComplete = waitForSiblings()
+	}
+	if !isComplete {
+		i.hasSilentSibling.Store(true)
+		return maxCompressionRatio * (downloadSize + cachedSize)
+	}
 	packages := slices.Concat(i.listPackages(), siblingPackages)
 	installedSize := sumPackageSizes(slices.Concat(packages, i.listCached()), func(requested requestedPackage) int64 {
 		return installedSizes.SumSizes([]string{requested.URI})

@@ -5,13 +5,12 @@ Trigger: as in apt/compressible-packages-fit-on-disk.py, stock apt needs 9 times
 The source is a list of four mirrors, over which apt spreads the packages. It starts one method process for each host.
 With --container the source is one mirror, and apt cannot see the peer's state directory, as in docs/guides/fleet.md.
 With --other-repository the source is one mirror, and a repository on another host has 12 of the 20 packages.
-Then 9.25 times the download are free.
+Then 9.25 times the download are free. With --slow-method that repository uses https, whose method takes 10 s to start.
 Expected: `apt-get install` succeeds. The peer may refuse the packages, so that apt uses its mirror.
 --control leaves out `pkgswarm apt enable`.
 """
 
-# variants: --container --other-repository
-# intermittent-failure --other-repository: exit code 100, ENOSPC: True
+# variants: --container --other-repository --slow-method
 from lib import IS_CONTROL
 
 import gzip
@@ -19,11 +18,12 @@ import sys
 
 from lib.archive import SignedArchive, build_tar, generate_content
 from lib.check import run_check
-from lib.mirror import Mirror
+from lib.mirror import Mirror, TlsMirror
 from lib.site import start_site
 
 NAMES, PACKAGE_SIZE, COMPRESSION_RATIO = [f"package{index}" for index in range(20)], 2_000_000, 8
 FIELDS = f"Installed-Size: {COMPRESSION_RATIO * PACKAGE_SIZE // 1024}\n"
+HAS_SLOW_METHOD = "--slow-method" in sys.argv
 
 
 def build_compressed_package(name):
@@ -38,7 +38,7 @@ def build_compressed_package(name):
 def check_promise():
     with start_site() as site:
         other_archive = SignedArchive(site.cluster.directory / "other", site.archive.key)
-        other_names = NAMES[8:] if "--other-repository" in sys.argv else []
+        other_names = NAMES[8:] if "--other-repository" in sys.argv or HAS_SLOW_METHOD else []
         for name in NAMES:
             archive = other_archive if name in other_names else site.archive
             archive.write_file(f"pool/main/{name}_1_amd64.deb", build_compressed_package(name))
@@ -55,7 +55,11 @@ def check_promise():
         peer = site.start_peer()
         if other_names:
             other_archive.write_suite([(name, "1", 0, "amd64", FIELDS) for name in other_names])
-            other_mirror = Mirror(other_archive.directory, host="127.0.0.4")
+            if HAS_SLOW_METHOD:
+                other_mirror = TlsMirror(other_archive.directory, site.cluster.directory)
+                machine.use_tls_source(other_mirror, site.mirror.url)
+            else:
+                other_mirror = Mirror(other_archive.directory, host="127.0.0.4")
             machine.write_file("etc/apt/sources.list.d/other.list", f"deb {other_mirror.url} stable main\n")
             if not IS_CONTROL:
                 machine.enable_peer(peer)
@@ -68,6 +72,8 @@ def check_promise():
         elif not IS_CONTROL:
             machine.require_success(f"pkgswarm apt enable --gateway {peer.http_address} --archive-url {site.mirror.url}")
         machine.require_success("apt-get update --error-on=any")
+        if HAS_SLOW_METHOD and not IS_CONTROL:
+            machine.require_success("sed -i '$i sleep 10' /etc/apt/pkgswarm-methods/https")
         result = machine.run_script("apt-get --yes install " + " ".join(NAMES))
         states = machine.run_script("dpkg-query --show --showformat='${db:Status-Status} ' 'package*'").output.split()
         return result.returncode == 0, (f"exit code {result.returncode}, ENOSPC: {'No space left' in result.output}, "
