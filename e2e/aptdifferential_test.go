@@ -146,7 +146,7 @@ var aptScenarios = map[string]aptScenario{
 			sha256sum /var/cache/apt/*/*.deb`},
 	},
 	"concurrent query": {extraCommands: []string{`rm /var/lib/apt/lists/*_*
-		{ until [ -e /tmp/is-updated ]; do apt-cache policy tool; apt-get indextargets; done >/dev/null 2>&1 || true; } &
+		until [ -e /tmp/is-updated ]; do apt-cache policy tool && apt-get indextargets || true; done >/dev/null 2>&1 &
 		apt-get update --error-on=any || echo failed; touch /tmp/is-updated; wait`, "apt-cache policy tool"}},
 	"swarm without some suites": {
 		setup: addOtherSuites, mirrorUse: anyRequests, publish: publishOnlyStable,

@@ -36,7 +36,8 @@ func (p UpgradePlanner) WritePins(ctx context.Context, keptNames []string, exclu
 		}
 		for _, kept := range keptPackages {
 			for _, other := range kept.otherVersions {
-				excludedVersions = append(excludedVersions, ExcludedVersion{kept.name, other.version, kept.installedVersion})
+				excludedVersions = append(excludedVersions,
+					ExcludedVersion{kept.name, other.version, kept.installedVersion})
 			}
 		}
 		if err := p.checkPins(ctx, formatPins(excludedVersions), keptPackages); err != nil {

@@ -85,7 +85,8 @@ func (s System) writeScripts(programPath string, archives []Settings) error {
 			"@LISTS_DIRECTORY@", s.resolvePath(listsDirectory), "@PLAIN_LIST@", PlainListName,
 			"@PINS@", s.resolvePath(pinsPath), "@ROOT@", s.Root,
 			"@AHEAD_PREFIX@", s.resolvePath(listsDirectory, aheadRecordPrefix), "@AHEAD_NAME@", aheadRecordPrefix,
-			"@SAVED_LIST_PREFIX@", savedListPrefix, "@SCHEME@", method.scheme, "@PRINT_CAPABILITIES@", printCapabilities,
+			"@SAVED_LIST_PREFIX@", savedListPrefix,
+			"@SCHEME@", method.scheme, "@PRINT_CAPABILITIES@", printCapabilities,
 		).Replace(template)
 		return writePublicFile(s.resolvePath(launcherDirectory, name), script, 0o755)
 	}

@@ -134,8 +134,8 @@ func (r Records) write(record Record) error {
 		sourceKey + " " + record.SourceURI, fmt.Sprint(tlsKey, " ", record.RequiresTLS),
 		fmt.Sprint(mirrorDateKey, " ", record.MirrorDate.Unix()), fmt.Sprint(signedKey, " ", record.IsMirrorSigned),
 	})
-	if record.Missing.SHA256 != "" {
-		lines = append(lines, fmt.Sprint(missingKey, " ", record.Missing.SHA256, " ", record.Missing.ReleaseDate.Unix()))
+	if missing := record.Missing; missing.SHA256 != "" {
+		lines = append(lines, fmt.Sprint(missingKey, " ", missing.SHA256, " ", missing.ReleaseDate.Unix()))
 	}
 	for _, serverURL := range record.ServerURLs {
 		lines = append(lines, serverKey+" "+serverURL)

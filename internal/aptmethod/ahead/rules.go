@@ -86,7 +86,8 @@ type Review struct {
 // ReturnsToMirror reports whether the mirror's earlier release file replaces the present one. That is a rollback,
 // so the file must be no older than any that this source has given.
 func (r Review) ReturnsToMirror() bool {
-	if r.IsOnHold || !r.HasDirectDownloader && r.HasSelectedIndexes() && (r.IsServerAnswering() || r.HasPendingUpgrade()) {
+	if r.IsOnHold ||
+		!r.HasDirectDownloader && r.HasSelectedIndexes() && (r.IsServerAnswering() || r.HasPendingUpgrade()) {
 		return false
 	}
 	mirror := r.FetchMirrorRelease()
