@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 // pinsPath is relative to a system's root. It sorts early, because the first pin that matches a version applies.
 const pinsPath = "etc/apt/preferences.d/00-pkgswarm-withdrawals"
+
+// securityIndexPattern matches apt's description of an index whose suite's name ends with "-security".
+var securityIndexPattern = regexp.MustCompile(`^\S+ \S+-security/`)
 
 // ExcludedVersion is a version that apt must not select.
 type ExcludedVersion struct{ Name, Version, InstalledVersion string }
@@ -84,6 +88,7 @@ func (p UpgradePlanner) checkPins(ctx context.Context, pins string, keptPackages
 
 // findIndependentUpgrade returns an upgrade from an index that lacks the candidate, or "". A frontend that is limited
 // to some suites, such as unattended-upgrade, selects that version whether or not the candidate is withdrawn.
+// No such frontend omits a security suite, so a candidate from there has no independent upgrade.
 func (k packagePolicy) findIndependentUpgrade() string {
 	// manualPriority is that of a suite such as backports, from which apt takes a package only on request.
 	const manualPriority = 100
@@ -92,6 +97,9 @@ func (k packagePolicy) findIndependentUpgrade() string {
 		if other.version == k.candidateVersion {
 			candidateIndexes = other.indexes
 		}
+	}
+	if slices.ContainsFunc(candidateIndexes, securityIndexPattern.MatchString) {
+		return ""
 	}
 	lacksCandidate := func(index string) bool { return !slices.Contains(candidateIndexes, index) }
 	for _, other := range k.otherVersions {
