@@ -9,6 +9,7 @@ import (
 
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/wire/sessionpb"
+	"pkgswarm/internal/transfer/pacer"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	localStallTimeout = 2 * time.Second
 	// localOfferTime is the time that LAN neighbors get to offer what they have.
 	localOfferTime = 150 * time.Millisecond
+	// maxLocalAnswerTime is the time that they get to answer a probe, where the tracker counts no holders.
+	maxLocalAnswerTime = time.Second
 	// memberDialTime is the time that members get to open a session and offer, after the tracker has named them.
 	// It includes the connect request that introduces this node.
 	memberDialTime = 400 * time.Millisecond
@@ -72,7 +75,31 @@ func (s *Scheduler) selectLocalRole(n *neighbor, d *download) sessionpb.LocalRol
 // startLocality prepares the first subscriptions of d.
 func (s *Scheduler) startLocality(d *download) {
 	d.locality.isFetcher = d.locality.isFetcher || (!s.sharesLink() && !s.HasSite)
+	s.probeLocalNeighbors(d)
 	s.maintainSiteUse(d)
+}
+
+// probeLocalNeighbors sends a probe with the first subscriptions of an upgrade, if this node shares only on the LAN.
+// A neighbor that has a blob offers it with its answer.
+func (s *Scheduler) probeLocalNeighbors(d *download) {
+	if !s.uploadLimit.LANOnly || s.site.probedAt >= s.downlink.upgradeStartedAt {
+		return
+	}
+	s.site.probedAt = s.now
+	for _, n := range s.neighbors.values {
+		if n.kind == LocalNeighbor && n.isResponsive() && n.subscriptions.get(d.Key) == nil {
+			s.sendProbe(n)
+		}
+	}
+}
+
+// awaitsLocalAnswer reports whether a LAN neighbor has yet to answer probeLocalNeighbors, or has just offered a blob.
+func (s *Scheduler) awaitsLocalAnswer() bool {
+	probedAt := s.site.probedAt
+	return s.now-s.site.wholeOfferAt < localOfferTime || s.now-probedAt < maxLocalAnswerTime &&
+		slices.ContainsFunc(s.neighbors.values, func(n *neighbor) bool {
+			return n.kind == LocalNeighbor && len(n.offers) > 0 && n.offers[0].SentAt == probedAt
+		})
 }
 
 func (s *Scheduler) maintainLocality(d *download) {
@@ -221,7 +248,7 @@ func (s *Scheduler) expectsLocalHolder(d *download) bool {
 	case d.request.answered && d.request.holderCount == 0 && !s.HasSiteCache && !s.followsLANLease(d):
 		// The tracker's count omits a holder that shares only on the LAN, as a cache and the neighbors of such a
 		// node may. These get one wait for the whole upgrade, so that a client without pipelining has none for each file.
-		return s.uploadLimit.LANOnly && s.awaitsLocalOffer(s.downlink.upgradeStartedAt)
+		return s.uploadLimit.LANOnly && (s.awaitsLocalAnswer() || s.awaitsLocalOffer(s.downlink.upgradeStartedAt))
 	}
 	return s.awaitsLocalOffer(d.startedAt)
 }
@@ -286,6 +313,12 @@ func (s *Scheduler) sharesLink() bool {
 
 // isLocalHolderSlow reports whether d is late although it is the only download of its blob on the LAN.
 func (s *Scheduler) isLocalHolderSlow(d *download) bool {
-	return d.level >= supplementLevel && s.now-d.startedAt > baseSlack && len(d.listLocalDownloaders()) == 0 &&
+	if d.level < supplementLevel || s.now-d.startedAt <= baseSlack {
+		return false
+	}
+	// A blob that waits behind others has no rate of its own, so the whole upgrade must be late too.
+	l := &s.downlink
+	remainingTime := pacer.ComputeTransferTime(l.remainingBytes, l.totalRate.Read(s.now))
+	return s.now-l.upgradeStartedAt+remainingTime > stallThreshold && len(d.listLocalDownloaders()) == 0 &&
 		len(s.listLeaseCandidates(d)) == 0
 }

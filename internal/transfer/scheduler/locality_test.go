@@ -237,9 +237,14 @@ func TestLeaseOfALANOnlyPeerWaitsOnceForItsNeighbors(t *testing.T) {
 		r.SetUploadPolicy(UploadPolicy{Enabled: true, LANOnly: true})
 		r.AddNeighbor(neighborID, LocalNeighbor)
 		r.start(Download{Blob: missingBlob}, discovery.FileReply{LeaseBytes: missingBlob.Size})
-		if hasHolder {
-			r.receive(newCompleteOffer(missingBlob, 32))
+		if r.advanceBy(maxLocalAnswerTime / 2); len(r.requests) > 0 {
+			t.Errorf("before the neighbor's answer: expected no server request, actual %d", len(r.requests))
 		}
+		answer := &sessionpb.Message{Answers: []*sessionpb.Answer{{}}}
+		if hasHolder {
+			answer.Offers = newCompleteOffer(missingBlob, 32).Offers
+		}
+		r.receive(answer)
 		if r.advanceBy(localOfferTime + 2*activeMaintenanceInterval); (len(r.requests) == 0) != hasHolder {
 			t.Errorf("holder %t: expected server requests only without one, actual %d", hasHolder, len(r.requests))
 		}

@@ -37,6 +37,8 @@ type siteState struct {
 	// dialed holds the address groups of this upgrade's contacts, and known those among them that have a member.
 	dialed map[discovery.PeerID]discovery.AddressGroup
 	known  []discovery.AddressGroup
+	// probedAt is the time of probeLocalNeighbors, and wholeOfferAt that of the last complete blob offered on the LAN.
+	probedAt, wholeOfferAt time.Duration
 }
 
 // neighborSiteState is what one session has said about sites.
