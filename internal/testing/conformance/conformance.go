@@ -121,10 +121,6 @@ func (m *monitor) Send(id discovery.PeerID, message *sessionpb.Message) {
 	}
 }
 
-func (m *monitor) InterruptServerRequest(request *scheduler.ServerRequest) {
-	m.checkEffect("InterruptServerRequest", func() { m.effects.InterruptServerRequest(request) })
-}
-
 func (m *monitor) FetchFromServer(request *scheduler.ServerRequest) {
 	m.checkEffect("FetchFromServer", func() { m.effects.FetchFromServer(request) })
 	m.interruptDownload(request.Key)

@@ -283,18 +283,6 @@ func (n *node) finishServerRequest(r *serverRequest, result scheduler.ServerResu
 	n.applyEvent(func() { n.scheduler.HandleServerResult(r.ServerRequest, result) })
 }
 
-func (n *node) InterruptServerRequest(request *scheduler.ServerRequest) {
-	d := n.downloads[request.Key]
-	n.scheduleAt(n.now, func() {
-		isRequest := func(r *serverRequest) bool { return r.ServerRequest == request }
-		if position := slices.IndexFunc(d.serverRequests, isRequest); position >= 0 {
-			r := d.serverRequests[position]
-			n.abortTransfer(r)
-			n.finishServerRequest(r, scheduler.ServerInterrupted)
-		}
-	})
-}
-
 // cancelServerRequests ends the requests of a download that has ended. Each still gets its result.
 func (n *node) cancelServerRequests(d *download) {
 	for len(d.serverRequests) > 0 {

@@ -113,11 +113,9 @@ type Exchange struct {
 	verifierSlots *semaphore.Weighted
 	bans          *banList
 	// ctx ends with Run. It bounds the goroutines in workers.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	// requestCancelers has an entry for each open server request.
-	requestCancelers map[*scheduler.ServerRequest]context.CancelCauseFunc
-	workers          sync.WaitGroup
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	workers sync.WaitGroup
 
 	bytesUploaded, bytesFromSessions atomic.Int64
 	sessionBytesByServer             mirror.ByteCounts
@@ -179,7 +177,6 @@ func New(config Config) *Exchange {
 	}
 	e.completions, _ = lru.New[index.BlobKey, completion](maxCompletionCount)
 	e.uploadFiles = newFileCache(config.Store, &e.workers)
-	e.requestCancelers = map[*scheduler.ServerRequest]context.CancelCauseFunc{}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.scheduler = scheduler.New(scheduler.Config{
 		ID: config.ID, Effects: effects{e}, IsOrigin: config.IsOrigin, IsMirror: config.IsMirror,

@@ -1,7 +1,6 @@
 package exchange
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -43,14 +42,9 @@ func (e effects) FetchFromServer(request *scheduler.ServerRequest) {
 	d := e.downloads[request.Key]
 	poolRequest := e.buildPoolRequest(d, request)
 	e.stats.ServerTransferCount++
-	ctx, cancel := context.WithCancelCause(d.ctx)
-	e.requestCancelers[request] = cancel
 	e.workers.Go(func() {
-		defer cancel(nil)
-		err := d.useFile(func() error { return e.config.Servers.FetchPieces(ctx, poolRequest) })
-		if err != nil && errors.Is(context.Cause(ctx), mirror.ErrInterrupted) {
-			err = mirror.ErrInterrupted
-		} else if err != nil && d.ctx.Err() == nil {
+		err := d.useFile(func() error { return e.config.Servers.FetchPieces(d.ctx, poolRequest) })
+		if err != nil && d.ctx.Err() == nil {
 			e.config.Logger.Debug("server request failed",
 				"paths", d.location.Paths, "from_origin", request.FromOrigin, "error", err)
 		}
@@ -58,13 +52,8 @@ func (e effects) FetchFromServer(request *scheduler.ServerRequest) {
 	})
 }
 
-func (e effects) InterruptServerRequest(request *scheduler.ServerRequest) {
-	e.requestCancelers[request](mirror.ErrInterrupted)
-}
-
 func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerRequest, err error) {
 	e.stats.ServerTransferCount--
-	delete(e.requestCancelers, request)
 	d.serverErr = err
 	hasExcludedServer := errors.Is(err, mirror.ErrTLSRequired) && e.scheduler.MayUseOriginSession(request)
 	if hasExcludedServer && request.FromOrigin {

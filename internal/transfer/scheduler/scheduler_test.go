@@ -63,7 +63,6 @@ func (r *recorder) Announce(announce discovery.Announce) {
 func (r *recorder) FetchFromServer(request *ServerRequest) {
 	r.requests = append(r.requests, request)
 }
-func (r *recorder) InterruptServerRequest(*ServerRequest) {}
 func (r *recorder) StartRelay(key index.BlobKey, isCached bool) {
 	if isCached {
 		r.cachedKeys = append(r.cachedKeys, key)
