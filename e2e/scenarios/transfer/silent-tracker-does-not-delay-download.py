@@ -7,7 +7,6 @@ Expected: the package arrives within 1.1 s. The control pauses no tracker.
 # needs-idle-host
 from lib import IS_CONTROL
 
-import os
 import time
 
 from lib.check import run_check
@@ -26,7 +25,6 @@ def measure_download():
         time.sleep(2)  # The peer ends its start.
         for tracker in [] if IS_CONTROL else cluster.trackers:
             tracker.pause_process()
-            os.waitid(os.P_PID, tracker.process.pid, os.WSTOPPED)
         start_time = time.monotonic()
         peer.fetch_file("pool/hello_1_all.deb")
         return time.monotonic() - start_time
