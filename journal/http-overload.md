@@ -22,3 +22,25 @@ at once on an idle server, and rarely on a saturated one.
 To tell a departure from a half-close, the listener sends the `H` with which every response begins. A closed socket answers with a reset. A half-closed client gets the rest of its response later.
 
 Requests on a connection that is already open are not deferred. Each client has a limited number of those, and the limit of connections bounds the clients.
+
+## Measurements
+
+`pkgswarm-bench overload`, on a **heavily loaded host** (load 100 to 400 on 32 cores). The server got 0.42 to 0.76 of its core, and even its responses per CPU second varied from 680 to 1,480.
+"Old" is 13f4846b. Each cell has the throughput in the overload over the capacity, and then the recovery times after the pause and after the overload, in seconds. A dash means no recovery in 35 s.
+
+| Run | | Origin | Replica | `serve` | Gateway |
+|---|---|---|---|---|---|
+| Defaults, one version after the other; the load doubled during the old one's run | Old | **72%**; 8; **-** | **67%**; **-**; **-** | **68%**; 6; **-** | 106%; 3; **-** |
+| | New | 158%; 0; 0 | 135%; 0; 1 | 111%; 2; 1 | 112%; 0; 1 |
+| Defaults, both at the same time | Old | 116%; 6; **-** | 133%; **-**; 9 | 154%; 6; 2 | 199%; 3; 0 |
+| | New | 109%; 1; 1 | 91%; 7; 1 | 124%; 2; 2 | 95%; 5; 0 |
+| `--factor 3 --duration 30s` | Old | **67%**; 3; 8 | | | **75%**; 5; 8 |
+| | New | 142%; 0; 0 | | | 118%; 0; 0 |
+| `--duration 20s` | Old | 140%; 2; 8 | | | 192%; 2; 8 |
+| | New, twice | | | | 101%; 1; 3 and 135%; 0; 3 |
+| `--duration 10s` | New; the second with `GOGC=1000` | | | | 144%; 24; 23 and 92%; 25; 13 |
+
+The new version met both criteria in every run. In the last row both runs slowed down together, which points to the host. The old one missed a criterion in 8 of 12.
+
+**The trade-off:** in all four simultaneous runs the old version delivered more in the overload. It probably served from a long queue that stayed below the timeout, whereas the new one lets deferred clients time out.
+A guess that a long queue saves garbage collections was not confirmed: `GOGC=1000` did not raise the capacity. The cause is not established, and no run on an idle host exists.

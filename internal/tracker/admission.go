@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/trackerwire"
 )
@@ -20,8 +22,6 @@ const (
 	maxQueueLengthPerCore = 32
 	// A busy tracker halves each source count, down to minBusySourceCount. Contacts are most of its work.
 	minBusySourceCount = 3
-	// awaitedHandshakesPerCore handshakes for waiting clients may be in that queue, which does not make it long.
-	awaitedHandshakesPerCore = maxQueueLengthPerCore / 2
 	// Shed work returns after minRetryDelay at the earliest, at retryRatePerCore per second.
 	minRetryDelay    = time.Second
 	retryRatePerCore = 500
@@ -41,8 +41,8 @@ type admission struct {
 	slots       chan struct{}
 	queueLength atomic.Int64
 	shedCount   atomic.Uint64
-	// Each handshake that has or waits for a slot is an element of one of these.
-	serverHandshakes, awaitedHandshakes, backgroundHandshakes chan struct{}
+	// serverHandshakes replaces slots for servers. backgroundHandshakes limits those that have or wait for a slot.
+	serverHandshakes, backgroundHandshakes *semaphore.Weighted
 	// utilizationPercent is the last measurement of isBusy.
 	utilizationPercent atomic.Int64
 
@@ -56,9 +56,8 @@ func newAdmission(coreCount int, now, readCPUTime func() time.Duration) *admissi
 	return &admission{
 		coreCount: coreCount, now: now, readCPUTime: readCPUTime, slots: make(chan struct{}, max(coreCount-1, 1)),
 		measuredAt: now(), measuredTime: readCPUTime(),
-		serverHandshakes:     make(chan struct{}, max(coreCount/2, 1)),
-		awaitedHandshakes:    make(chan struct{}, awaitedHandshakesPerCore*coreCount),
-		backgroundHandshakes: make(chan struct{}, max(coreCount/2, 1)),
+		serverHandshakes:     semaphore.NewWeighted(int64(max(coreCount/2, 1))),
+		backgroundHandshakes: semaphore.NewWeighted(int64(max(coreCount/2, 1))),
 	}
 }
 

@@ -57,32 +57,27 @@ func (s *server) newHandshakeAdmission() *transport.HandshakeAdmission {
 	}
 }
 
-// acquireHandshakeSlot queues the handshake of a peer with the announces, for at most maxHandshakeDelay. Each kind has
-// a limited number of positions in that queue, so background handshakes take only the time that the rest leaves.
-// The handshake of a server waits only for those of other servers.
+// acquireHandshakeSlot queues the handshake of a peer with the announces, for at most maxHandshakeDelay. Background
+// handshakes have few positions in that queue, so they take only the time that the rest leaves. The handshake of a
+// server waits only for those of other servers.
 func (a *admission) acquireHandshakeSlot(ctx context.Context, protocols []string) (release func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, maxHandshakeDelay)
 	defer cancel()
-	isServer, positions := isServerHello(protocols), a.awaitedHandshakes
-	if isServer {
-		positions = a.serverHandshakes
-	} else if slices.Contains(protocols, transport.HintBackground) {
-		positions = a.backgroundHandshakes
+	if isServerHello(protocols) {
+		return func() { a.serverHandshakes.Release(1) }, a.serverHandshakes.Acquire(ctx, 1)
 	}
-	select {
-	case positions <- struct{}{}:
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+	if !slices.Contains(protocols, transport.HintBackground) {
+		return a.releaseSlot, a.acquireSlot(ctx, func() {})
 	}
-	if isServer {
-		return func() { <-positions }, nil
+	if err := a.backgroundHandshakes.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
 	if err := a.acquireSlot(ctx, func() {}); err != nil {
-		<-positions
+		a.backgroundHandshakes.Release(1)
 		return nil, err
 	}
 	return func() {
 		a.releaseSlot()
-		<-positions
+		a.backgroundHandshakes.Release(1)
 	}, nil
 }

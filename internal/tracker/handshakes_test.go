@@ -28,7 +28,7 @@ func newOccupiedAdmission(t *testing.T) *admission {
 
 func TestHandshakesOfServersAndWaitingClientsPrecedeEarlierBackgroundOnes(t *testing.T) {
 	testcheck.RunInBubble(t, func(t *testing.T) {
-		const backgroundCount, awaitedCount = 100, 10
+		const backgroundCount, awaitedCount = 100, 100
 		a, order := newOccupiedAdmission(t), make(chan string, 1+backgroundCount+awaitedCount)
 		startHandshakes := func(kind string, count int, protocols []string) {
 			for range count {
@@ -74,8 +74,8 @@ func TestHandshakeThatItsPeerCouldNotCompleteIsRefused(t *testing.T) {
 				t.Errorf("%q: expected a refusal after %v, actual %v", protocols, maxHandshakeDelay, actual)
 			}
 		}
-		if actual := len(a.awaitedHandshakes) + len(a.backgroundHandshakes); actual != 0 {
-			t.Errorf("positions in use after the refusals: expected 0, actual %d", actual)
+		if !a.backgroundHandshakes.TryAcquire(1) {
+			t.Error("after the refusals: expected a free position for a background handshake")
 		}
 	})
 }
