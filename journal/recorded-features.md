@@ -104,6 +104,22 @@ Scenarios, fault schedules or benchmarks may cover these; this check did not run
 A full replica that is staging a generation can still request a file from a mirror seconds after its withdrawal. The checker prints that as a note.
 Without any source, one such switch ended 9 s after the withdrawal.
 
+## Rules of the second recorder
+
+A model tester derived 26 rules from the promises, for a separate recorder. By their names and a reading of nine, these were missing here.
+Two runs of 8 peers with a retention of 5 violated none: seed 1 with 85 faults, and seed 2 without faults.
+
+| Rule | Evaluations with and without faults | Detects a planted event |
+|---|---|---|
+| A failure of `publish` takes at most 30 s; the limit was 75. | 14, 46 | Yes |
+| A publish takes new numbers for its pieces. | 15, 38 | Yes |
+| An error has a documented status. | 458, 290 | Yes |
+| A peer does not deny a path of the acknowledged generation. | 963, 1,684 | Yes |
+| An undo and a publish restore the file. | 6, 6 | Not tried |
+| Expired packages are collected. This needs 24 generations more than the retention. | 0, 5 | Not tried |
+
+The rule about denial exempts a peer for 15 s after its fault, which the other recorder does not. The [narrowed rules](#rules-that-were-narrowed) are unchanged.
+
 ## Limits of the manual that the design does not have
 
 These come from reading.
