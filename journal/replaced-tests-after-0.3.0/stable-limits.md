@@ -8,6 +8,7 @@
 | `transfer/sequential-client-meets-speed-floor`, `withdrawal/route-change-does-not-delay-stored-package --whole-command` | A failed attempt is repeated if the host stalled during it. | The same limits. |
 | `delta/one-slow-response-does-not-select-rebuild --throttled`, `serve/machine-prefers-nearby-serve`, `store/pipelined-retired-packages-are-served` | Intermittent instead of expected failures. | The same checks, but a fix no longer forces the marker's removal. |
 | `publish/truncated-import-is-not-acknowledged`, `apt/upgrade-survives-loss-of-swarm-after-update`, `store/lowered-limit-keeps-live-files`, and the scripts that pause a daemon or step a clock | Only the set-up changed. | The same. |
+| `publish_once` and `publish_archive` without a timeout | They wait 600 s instead of 90 or 25. | A timeout there was a failure of the set-up. `try_publish` keeps its 90 s. |
 
 ## Tests that 0.3.0 had loosened
 

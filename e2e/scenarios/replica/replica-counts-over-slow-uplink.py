@@ -26,7 +26,7 @@ def check_promise():
     with start_cluster(replica_count=1) as cluster:
         for index in range(FILE_COUNT):
             cluster.write_file(f"pool/file{index}_1_all.deb", str(index).encode())
-        cluster.replicas[0].wait_for_status("generation", cluster.publish_once()["generation"])
+        cluster.replicas[0].wait_for_status("generation", cluster.publish_once()["generation"], 300)
         cluster.origin.stop_process()
         if not IS_CONTROL:
             limit_source_port_rate(cluster.replicas[0].address, "128kbit")
