@@ -32,8 +32,16 @@ A alone gains the acknowledgement. The fetch gains the second replica, and frees
 **What failed.** The fetch was meant to be unable to delay the leader. It did: its responses filled the leader's slow uplink, and the
 leader's TCP acknowledgements waited behind them. Fetches now end if the leaders lose their rate before one has completed.
 
+A model tester found two more regressions.
+
+- A fast replica that kept restarting led again each time, and starved the healthy one: no acknowledgement after 140 s instead of 91 s. A restart now counts as a failure, and the estimate includes the bytes of unfinished batches. The tester's script then took 118 s (`TestFasterUploadDoesNotLeadIfItHasFailedOrWillEndLater`).
+- Every upload was cut into 32 batches, each with its own syncs: 7 s instead of 3 s for 8 MB on slow disks. Batches now have at least 1 MiB, and are small only in the first round, or once the uploads compete. That script then had 71 syncs against 0.3.0's 68 (`TestOnlyACompetingUploadHasManySmallBatches`).
+
+The table predates these two fixes. After them, at a load of 430, the five cases sent 1.38, 1.41, 1.82, 1.13 and 1.43 copies until the acknowledgement.
+
 ## Costs
 
+- If a leader fails, the others have lost the time for which they yielded.
 - A leader uploads up to one copy for each other replica.
 - A replica that is incomplete at the commit also downloads the live files itself, beside the origin's copy. For one large file, it is
   complete a quarter later than before, and the origin sends 2.6 copies instead of 2.1. Letting its own download wait was rejected: that download

@@ -127,6 +127,7 @@ func (o *origin) inheritPreviousState(ctx context.Context) error {
 		// The state is already released.
 		return o.states.Merge(previous)
 	}
+	state = rotation.ResolveFlags(state, previous)
 	discards := rotation.Discards{Withdrawals: o.DiscardMissedWithdrawals, Generations: o.DiscardMissedGenerations}
 	completion, err := rotation.Complete(state, public, discards, time.Now())
 	if conflict, isConflict := errors.AsType[*rotation.Conflict](err); isConflict {

@@ -304,7 +304,7 @@ func (s *Set) VerifyReplicas(
 	}
 	var progressMutex sync.Mutex
 	var completedBytes int64
-	batches := splitIntoBatches(manifest.Blobs, maxBatchSize)
+	batches := splitIntoBatches(manifest.Blobs)
 	totalBytes := sumSizes(manifest.Blobs) * int64(len(replicas))
 	return s.visitReplicas(ctx, replicas, func(ctx context.Context, verified *member) error {
 		return parallel.ForEachLimited(ctx, verificationConcurrency, batches,

@@ -14,8 +14,8 @@ import (
 )
 
 // A majority needs only half of the replicas. While the uploads compete for the origin's link, those that will end
-// first get all of it, and the others yield. They yield only while that makes the first ones faster, so a majority is
-// never later than with concurrent uploads.
+// first get all of it, and the others yield. They yield only while that makes the first ones faster, and a replica
+// that has failed does not lead again before it has stored a batch.
 
 const (
 	// rateInterval is the length of one sample of the uploads' rates.
@@ -35,9 +35,13 @@ const (
 type upload struct {
 	member     *member
 	priorities *uploadPriorities
-	// hasFailed is set if the replica's last pass has failed.
-	hasFailed  bool
-	isYielding atomic.Bool
+	// hasFailed is set if the replica has restarted, or a pass has failed, since it last stored a batch.
+	hasFailed bool
+	// endCount is the count of the member's meter at which the origin will have sent every blob.
+	endCount int64
+	// hasCompeted is set once this upload has led or yielded.
+	hasCompeted atomic.Bool
+	isYielding  atomic.Bool
 	// fetchContext ends when the replica's fetches are found to cost more than they gain.
 	fetchContext  context.Context
 	cancelFetches context.CancelFunc
@@ -70,6 +74,7 @@ func (p *uploadPriorities) beginUpload(started *upload) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	started.priorities, started.lastCount = p, started.member.passMeter.Count()
+	started.endCount = started.lastCount + started.member.remainingBytes.Load()
 	p.uploads = append(p.uploads, started)
 	p.resumeUploads(0)
 }
@@ -151,7 +156,8 @@ func (p *uploadPriorities) selectLeaders(leaderCount int) {
 		if candidate.hasFailed {
 			return float64(1 << 62)
 		}
-		return float64(candidate.member.remainingBytes.Load()) / float64(candidate.rate+candidate.previousRate+1)
+		remainingBytes := min(candidate.member.remainingBytes.Load(), max(candidate.endCount-candidate.lastCount, 1))
+		return float64(remainingBytes) / float64(candidate.rate+candidate.previousRate+1)
 	}
 	slices.SortStableFunc(p.uploads, func(left, right *upload) int {
 		return cmp.Compare(estimateEnd(left), estimateEnd(right))
@@ -159,8 +165,9 @@ func (p *uploadPriorities) selectLeaders(leaderCount int) {
 	if p.concurrentRate = sumRates(p.uploads[:leaderCount]); p.concurrentRate == 0 {
 		return
 	}
-	for _, follower := range p.uploads[leaderCount:] {
-		follower.isYielding.Store(true)
+	for rank, ranked := range p.uploads {
+		ranked.hasCompeted.Store(true)
+		ranked.isYielding.Store(rank >= leaderCount)
 	}
 	p.sampleCount = 0
 	p.changes.NotifyAll()

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"slices"
 	"testing"
 )
@@ -76,5 +77,35 @@ func TestYieldingUploadLeadsOnceTheLeaderHangs(t *testing.T) {
 	model.runSamples(20, 1000, []int64{0, 1000})
 	if sentBytes := model.sentBytes[1] - previousBytes; sentBytes < 18_000 {
 		t.Errorf("bytes of the second upload: expected at least 18000, actual %d", sentBytes)
+	}
+}
+
+func TestFasterUploadDoesNotLeadIfItHasFailedOrWillEndLater(t *testing.T) {
+	for name, change := range map[string]func(faster, slower *upload){
+		"failed":        func(faster, _ *upload) { faster.hasFailed = true },
+		"nearly at end": func(_, slower *upload) { slower.endCount = 10_000 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			model := newLinkModel(2)
+			change(model.uploads[0], model.uploads[1])
+			model.runSamples(3, 1000, []int64{1000, 400})
+			if !model.uploads[0].isYielding.Load() || model.uploads[1].isYielding.Load() {
+				t.Error("expected only the faster upload to yield")
+			}
+		})
+	}
+}
+
+func TestUnfinishedFetchesEndWhenTheLeaderLosesItsRate(t *testing.T) {
+	model := newLinkModel(2)
+	follower := model.uploads[1]
+	follower.fetchContext, follower.cancelFetches = context.WithCancel(t.Context())
+	model.runSamples(20, 1000, []int64{1000, 1000})
+	follower.hasStartedFetch.Store(true)
+	if model.runSamples(20, 1000, []int64{1000, 1000}); follower.fetchContext.Err() != nil {
+		t.Fatal("expected the fetches to continue while the leader keeps its rate")
+	}
+	if model.runSamples(3, 1000, []int64{100, 1000}); follower.fetchContext.Err() == nil {
+		t.Error("expected the fetches to end")
 	}
 }

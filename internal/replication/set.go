@@ -155,6 +155,13 @@ func (s *Set) countRequiredReplicas() int {
 	return computeMajority(len(s.members)) - 1
 }
 
+// hasSpareReplicas reports whether a majority does not need every member.
+func (s *Set) hasSpareReplicas() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.members) >= computeMajority(len(s.members))
+}
+
 // listMembers returns the member of each of replicas, and creates the missing ones. The caller holds mutex.
 func (s *Set) listMembers(replicas []index.Replica) (members []*member) {
 	for _, replica := range replicas {

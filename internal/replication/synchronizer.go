@@ -19,13 +19,6 @@ import (
 )
 
 const (
-	// A replica gets its files in batches, each with one round of syncs.
-	uploadConcurrency = 8
-	maxBatchFileCount = 128
-	maxBatchSize      = 16 << 20
-	// A small upload has smaller batches, so that another replica can fetch most of them before it ends.
-	minBatchCount = 32
-	minBatchSize  = 256 << 10
 	// manifestInterval limits the life of the pins whose release was lost, as in a crash of the origin.
 	manifestInterval = 6 * time.Hour
 )
@@ -284,15 +277,25 @@ func (s *synchronizer) uploadMissing(ctx context.Context) error {
 
 func (s *synchronizer) uploadBlobs(ctx context.Context, blobs []index.Blob) error {
 	set, running := s.member.set, &upload{member: s.member, pendingHashes: collectHashes(listHashes(blobs))}
-	s.member.updateState(func() { running.hasFailed = s.member.passErr != nil })
+	s.member.updateState(func() { running.hasFailed = s.member.passErr != nil || s.member.failureCount > 0 })
 	running.fetchContext, running.cancelFetches = context.WithCancel(ctx)
 	defer running.cancelFetches()
 	defer set.reads.beginUpload()()
 	set.priorities.beginUpload(running)
 	defer set.priorities.endUpload(running)
-	batchSize := min(max(sumSizes(blobs)/minBatchCount, minBatchSize), maxBatchSize)
-	return parallel.ForEachLimited(ctx, uploadConcurrency, splitIntoBatches(blobs, batchSize),
-		func(ctx context.Context, _ int, batch []index.Blob) error { return s.uploadBatch(ctx, running, batch) })
+	queue := newBatchQueue(blobs, set.hasSpareReplicas())
+	return parallel.ForEachLimited(ctx, uploadConcurrency, make([]struct{}, uploadConcurrency),
+		func(ctx context.Context, _ int, _ struct{}) error {
+			for {
+				batch := queue.takeBatch(running.hasCompeted.Load())
+				if len(batch) == 0 {
+					return nil
+				}
+				if err := s.uploadBatch(ctx, running, batch); err != nil {
+					return err
+				}
+			}
+		})
 }
 
 func (s *synchronizer) uploadBatch(ctx context.Context, running *upload, batch []index.Blob) error {
@@ -327,23 +330,4 @@ func (s *synchronizer) sendIntactFiles(ctx context.Context, running *upload, bat
 		}
 	}
 	return s.client.sendFiles(ctx, s.Store, &s.member.set.reads, running, batch)
-}
-
-// splitIntoBatches gives a blob above batchSize a batch of its own.
-func splitIntoBatches(blobs []index.Blob, batchSize int64) (batches [][]index.Blob) {
-	for len(blobs) > 0 {
-		count, size := 1, blobs[0].Size
-		for ; count < min(len(blobs), maxBatchFileCount) && size+blobs[count].Size <= batchSize; count++ {
-			size += blobs[count].Size
-		}
-		batches, blobs = append(batches, blobs[:count:count]), blobs[count:]
-	}
-	return batches
-}
-
-func sumSizes(blobs []index.Blob) (size int64) {
-	for _, blob := range blobs {
-		size += blob.Size
-	}
-	return size
 }

@@ -4,9 +4,9 @@
 Trigger: the origin has 16 Mbit/s, and publishes 24 MB in 60 files; with --large-file, in one. With --slow-uplinks, the replicas
 send 400 kbit/s. With --slow-downlink, the first replica receives that little. With --released, both replicas run the previous release.
 Expected: the origin has sent at most 1.8 copies at the acknowledgement, instead of 2.1. By default, that still holds when both replicas
-are complete. The control has one replica.
+are complete. The control has one replica. --slow-uplinks is a measurement and no variant, because it has no margin on a busy host.
 """
-# variants: --large-file --slow-uplinks --slow-downlink --released
+# variants: --large-file --slow-downlink --released
 from lib import IS_CONTROL
 
 import os

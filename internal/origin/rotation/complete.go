@@ -29,6 +29,19 @@ func IsUnreleased(state *index.SignedState) bool {
 	return state != nil && state.Head == nil && state.Certificate.Serial != InitialSerial
 }
 
+// ResolveFlags returns the unreleased state with the flags that apply after previous. A rotation without --stolen
+// begins an epoch if it has replaced an uncompleted one with that flag. Otherwise it trusts the previous key.
+func ResolveFlags(state, previous *index.SignedState) *index.SignedState {
+	if previous == nil || state.Roster.Rotation.StartsEpoch {
+		return state
+	}
+	resolved := *state
+	flags := &resolved.Roster.Rotation
+	flags.StartsEpoch = previous.Certificate.Epoch < state.Certificate.Epoch
+	flags.TrustsPreviousKey = flags.TrustsPreviousKey || !flags.StartsEpoch
+	return &resolved
+}
+
 // Completion is the content of a new key's first released state.
 type Completion struct {
 	Roster index.Roster

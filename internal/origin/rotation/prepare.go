@@ -54,8 +54,11 @@ func Prepare(
 	swarm *index.Swarm, options Options, sources Sources, now time.Time,
 ) (index.KeyCertificate, index.Roster, error) {
 	pending := sources.findPendingRotation()
-	isTheftRecovery := options.Stolen && options.Offline || pending.StartsEpoch && !pending.TrustsPreviousKey
-	options.Stolen, options.Offline = options.Stolen || pending.StartsEpoch, options.Offline || isTheftRecovery
+	isTheftRecovery := options.Stolen && options.Offline || !pending.TrustsPreviousKey
+	// Offline, the state may be a backup from before a completion. [ResolveFlags] then decides.
+	if !options.Offline {
+		options.Stolen, options.Offline = options.Stolen || pending.StartsEpoch || isTheftRecovery, isTheftRecovery
+	}
 	base, err := sources.selectRoster(swarm, options)
 	if err != nil {
 		return index.KeyCertificate{}, index.Roster{}, err
@@ -79,11 +82,11 @@ func Prepare(
 	return sources.computeNextCertificate(swarm, options, now), roster, nil
 }
 
-// findPendingRotation returns the flags of a rotation that no origin has completed. The key that it distrusts is still
-// the previous one of the next rotation.
+// findPendingRotation returns the flags of a rotation that no origin is known to have completed, or else those of an
+// ordinary one. The key that it distrusts is still the previous one of the next rotation.
 func (s Sources) findPendingRotation() index.Rotation {
 	if !IsUnreleased(s.Stored) || s.Public.StateVersion().CertificateSerial >= s.Stored.Certificate.Serial {
-		return index.Rotation{}
+		return index.Rotation{TrustsPreviousKey: true}
 	}
 	return s.Stored.Roster.Rotation
 }
