@@ -9,3 +9,4 @@
 | `TestTrackerRestartBesideFastMirrorsKeepsServerBytes`, an expected failure | It requires its limit. | Fixed. |
 | `delta/one-slow-response-does-not-select-rebuild.py --throttled`, a marked failure | It has no marker. A late upgrade passes if under half of its bytes were rebuilt: 7 to 19% are with the fix, and 98% without. The new variant `--long` has the marker. | The time's margin is 1.4 s. |
 | The control of `transfer/unknown-path-does-not-wait-for-blocked-origin.py` | **Looser:** it has no firewall. Its former case with `--package` is the variant `--isolated-origin`, with a marker and a known issue. | That control failed every time since an origin without a tracker majority no longer denies a file, which the design requires. |
+| `delta/prefetch-wait-is-limited.py --other-base` | Its peer starts after the last publish. With the right base, that peer waits and the case fails, so it is as strict. | On a loaded host, the peer first prefetched the version from which the delta leads, and then rightly waited. |

@@ -25,8 +25,11 @@ def check_promise():
         packages = [build_version(cluster.directory, "example", version, 4_000_000, 1000) for version in "123"]
         generation = publish_packages(cluster, packages[1:2])["generation"]
         installed = packages[0 if "--other-base" in sys.argv else 1]
-        peer = cluster.start_peer("--prefetch", "installed", "--dpkg-status", install_packages(cluster.directory / "root", [installed]))
-        peer.wait_for_generation(generation)
+        peer_arguments = "--prefetch", "installed", "--dpkg-status", install_packages(cluster.directory / "root", [installed])
+        # A peer with the other base starts later, or it would prefetch version 2, from which the delta leads.
+        peer = None if "--other-base" in sys.argv else cluster.start_peer(*peer_arguments)
+        if peer:
+            peer.wait_for_generation(generation)
 
         def is_prefetched():
             for worker_id in list_worker_ids(cluster.origin) if "--failed-build" in sys.argv and not IS_CONTROL else []:
@@ -37,6 +40,8 @@ def check_promise():
         with contextlib.nullcontext() if IS_CONTROL else pause_workers(cluster.origin):
             result = publish_packages(cluster, packages[2:])
             assert IS_CONTROL or result["pending_delta_count"] == 1, result
+            peer = peer or cluster.start_peer(*peer_arguments)
+            peer.wait_for_generation(result["generation"])
             is_complete = try_wait_until(is_prefetched, 60)
         return is_complete, f"the package is prefetched: {is_complete}"
 
