@@ -247,7 +247,8 @@ func (s *Scheduler) expectsLocalHolder(d *download) bool {
 		return false
 	case d.request.answered && d.request.holderCount == 0 && !s.HasSiteCache && !s.followsLANLease(d):
 		// The tracker's count omits a holder that shares only on the LAN, as a cache and the neighbors of such a
-		// node may. These get one wait for the whole upgrade, so that a client without pipelining has none for each file.
+		// node may. These get one wait for the whole upgrade, so that a client without pipelining has none for
+		// each file.
 		return s.uploadLimit.LANOnly && (s.awaitsLocalAnswer() || s.awaitsLocalOffer(s.downlink.upgradeStartedAt))
 	}
 	return s.awaitsLocalOffer(d.startedAt)
@@ -257,7 +258,8 @@ func (s *Scheduler) expectsLocalHolder(d *download) bool {
 // A neighbor offers a few blobs at a time, so the wait lasts while it delivers.
 func (s *Scheduler) awaitsLocalOffer(subscribedAt time.Duration) bool {
 	return slices.ContainsFunc(s.neighbors.values, func(n *neighbor) bool {
-		return n.kind == LocalNeighbor && (len(n.inbound) > 0 || s.now-max(n.lastPieceAt, subscribedAt) < localOfferTime)
+		return n.kind == LocalNeighbor &&
+			(len(n.inbound) > 0 || s.now-max(n.lastPieceAt, subscribedAt) < localOfferTime)
 	})
 }
 
