@@ -48,6 +48,7 @@ class Machine:
             (directory / name).mkdir(parents=True)
         site.mount_file_system(self.root, "-t", "overlay", "overlay", "-o",
                                f"lowerdir={ROOTS_DIRECTORY}/{release},upperdir={directory}/upper,workdir={directory}/work,volatile")
+        self.root.chmod(0o755)
         site.mount_file_system(self.root / "proc", "-t", "proc", "proc")
         (self.root / "usr/bin/pkgswarm").touch()
         site.mount_file_system(self.root / "usr/bin/pkgswarm", "--bind", site.cluster.binary_path)
