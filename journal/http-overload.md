@@ -44,3 +44,5 @@ The new version met both criteria in every run. In the last row both runs slowed
 
 **The trade-off:** in all four simultaneous runs the old version delivered more in the overload. It probably served from a long queue that stayed below the timeout, whereas the new one lets deferred clients time out.
 A guess that a long queue saves garbage collections was not confirmed: `GOGC=1000` did not raise the capacity. The cause is not established, and no run on an idle host exists.
+
+On that host both versions miss the 0.2 s of `gateway-load`: the longest wait was 0.52 and 0.41 s before, and 0.23, 0.35 and 0.34 s now.

@@ -39,8 +39,9 @@ Each row is **one run on a heavily loaded host** (load 170 to 430 on 32 cores), 
 | | Old; final version | 2.8; 19.7 | 0 | 1.45 | 22 | 0.63 |
 | `--trackers 3 --peers 9000 --waiting 2250 --fault restart` | Old; old | 0.026; 14.6 | 0 | 3.45 | 16 | 0.69 |
 | | New; second version | 0.003; 2.2 | 0 | 2.85 | 10 | 0.68 |
+| | New; final version | 0.002; 2.8 | 0 | 2.90 | 10 | 0.68 |
 
-In the restart, the trackers' CPU time per peer fell from 4.2 to 3.1 ms, and their bytes from 2,869 to 2,377.
+In the restart, the trackers' CPU time per peer fell from 4.2 to 3.1 and 3.3 ms, and their bytes from 2,869 to 2,377 and 2,392.
 
 **The gain after a pause comes from the peers.** These runs do not show that the admission alone helps peers of 0.3.0; the one comparison at 6,000 peers is worse, with a quarter less of the core. Their runs exposed two faults:
 
