@@ -24,3 +24,21 @@ A complete drain, which an earlier prototype used, idles the link for a round tr
 No pause starts a base while the queue has lasted 1.5 s or exceeds 100 ms. It may then belong to a competing upload, and a base that included it would end the yielding.
 
 With real processes the download takes 3.5 to 5.9 s (20 runs on a loaded host). The rest of the gap to 2 s is the rate's growth from that of the slow receiver.
+
+## Cost
+
+| Simulated `storm`, 100 peers, seeds 1 to 24, geometric means | p50, s | p99, s |
+|---|---|---|
+| 0.3.0 | 14.4 | 23.5 |
+| The chosen row (81c233d7) | 14.7 | 24.1 |
+| **+ a peer with 8 bases does not pause** | 14.4 | 23.9 |
+| Without any pause | 14.4 | 23.7 |
+
+A storm brings new subscribers all the time, so slow uplinks paused every second. The guess that B caused the loss was wrong.
+
+| `bufferbloat`, real, seeds 1 to 6 side by side on a loaded host | Added ping, ms (limit 50) | Unused, % (limit 50) | The competing upload loses, % (limit 20) |
+|---|---|---|---|
+| 0.3.0, two sets | 4 to 19, median 12 | 32 to 45 | 8 to 17 |
+| With these rules and those of [long-paths.md](long-paths.md) | 2 to 33, median 15 | 23 to 49 | 9 to 14 |
+
+One of four earlier runs of 0.3.0 left 52% unused, so both versions are near that limit.

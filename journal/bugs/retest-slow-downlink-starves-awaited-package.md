@@ -13,5 +13,14 @@
   | Below 16 KiB/s, with bytes arriving and the origin asked too, a later file waits while an earlier one has a request | 7 of 8, in 51 to 104 s |
 
   The last differs from 9d31f0b in that arriving bytes and the origin's attempt are its evidence of a full downlink.
+- **Failed attempts after 0.3.0:** 10 of 12 runs passed before them, with a median of 101 s. None gave a safe margin below 140 s, so 2ae14dee, which has the last, was reverted.
+
+  | Change | 14 runs each, s |
+  |---|---|
+  | On a slow downlink, only the first missing file gets requests, one at a time and of 128 KiB | 59 to 139, median 77 |
+  | The same, but one fast request ends that state, so that a distant mirror cannot sustain it | 67 to 140, median 109 |
+  | + open requests of later files are interrupted, and their pieces from the origin's session declined | 50 to 125, median 88 |
+
+  With the last, the files arrive in order, but a single request for 60 kB still takes about 25 s instead of 13. That cause was not traced.
 - **Remains open:** Requests that are already open are not canceled, so their losses can still stall the awaited one.
 - **Test:** `e2e/scenarios/transfer/slow-downlink-serves-awaited-package-first.py`, an expected failure.
