@@ -7,6 +7,7 @@ Expected: the second peer has its package before the first has received 8 MB mor
 In the control, the first peer requests nothing.
 """
 # variants: --holder
+# needs-idle-host
 
 from lib import IS_CONTROL
 
@@ -18,11 +19,17 @@ from lib.check import run_check, try_wait_until, wait_until
 from lib.cluster import start_cluster
 from lib.delayline import DelayLine
 from lib.httpclient import PipelinedClient
-from lib.network import list_client_addresses, split_address
-from lib.process import start_thread
+from lib.network import split_address
+from lib.process import run_command, start_thread
 
 SLOW_PATH, FAST_PATH, SIZE = "pool/main/first_1_amd64.deb", "pool/main/second_1_amd64.deb", 20_000_000
 ROUND_TRIP_S, SLOW_BYTES_PER_SECOND, MAX_SLOW_BYTES, TIMEOUT_S = 0.08, 500_000, 8_000_000, 90
+
+
+def list_ports(peer):
+    """Returns the local ports of all TCP sockets of peer. The second peer may have a session with the sender too."""
+    sockets = run_command("ss", "--tcp", "--all", "--numeric", "--processes", "--no-header").splitlines()
+    return {split_address(line.split()[3])[1] for line in sockets if f"pid={peer.process.pid}," in line}
 
 
 def check_promise():
@@ -49,8 +56,7 @@ def check_promise():
             initial_bytes = slow_peer.count_downloaded_bytes()
             start_thread(PipelinedClient(slow_peer.http_address, [SLOW_PATH]).read_response)
             wait_until(lambda: slow_peer.count_downloaded_bytes() > initial_bytes, "the first download has started")
-            client_addresses = [*list_client_addresses(sender.address), slow_peer.address]
-            delay_line.slow_ports = {split_address(address)[1] for address in client_addresses}
+            delay_line.slow_ports = list_ports(slow_peer)
             time.sleep(3)
         initial_slow_bytes, initial_fast_bytes = (peer.count_downloaded_bytes() for peer in peers)
         start_time, responses = time.monotonic(), []
