@@ -56,3 +56,22 @@ the receiver's downlink. No attempt met the requirement, so none was kept. Start
 
 Every run failed, also on seed 2, which ends at 1.24 copies in the simulator. So the simulator probably understates the frequency.
 f16bded got further with the last file on both seeds. It has no [limit for each neighbor](../offload.md#why-peers-delivered-late), which is the likely reason.
+
+## Sending the critical file earlier
+
+A later attempt, commit 2a3db960, which the next commit reverts. Simulated with 60 peers, seeds 1 to 20. A file counts as *critical* if its unsent
+bytes, divided by its subscribers, are at least a quarter or a sixth of all unsent first copies.
+
+| Change | Failures of 20 | The last piece, mean, in copies |
+|---|---|---|
+| None | 13 | 1.68 |
+| A critical file (a quarter) precedes other rare ones | 10 | 1.66 |
+| A critical file (a sixth) precedes all others | 10 | 1.68 |
+| That, and a downloader accepts 0.5 s of its rate more from a content server | 9 | 1.62 |
+| That, with 512 KiB more instead | 7 | 1.58 |
+
+The waits did not change, and server bytes rose 3 to 4%. The last variant would put 40 s of pieces ahead of an awaited one on a downlink of 128 kbit/s. None was kept, because the bug remains with each.
+
+**No order of the origin's uploads can fix four of these seeds.** Their new files need only 2.3 to 3.8 s, so the origin is lost at second 3.5 to 5.7, while upgrades start until second 5.
+An upgrade that starts just before the loss and is the first to request a file cannot get it. Only sending files that nobody has requested would help, which is what a replica does.
+On the other seeds, the first 1.7 s and the headers take most of the margin of half a copy, and one session carries about 1.2 of the origin's 3.1 MB/s.
