@@ -16,7 +16,7 @@ Simulated, with the jobs of the first 30 s, as means over seeds 1 to 12. *Excess
 
 | Design | Late | Very late | Excess, s | Origin / compulsory |
 |---|---|---|---|---|
-| 30708f76 | 10.5 | 5.1 | 62 | 1.53 |
+| Neither | 10.5 | 5.1 | 62 | 1.53 |
 | Direct, up to 1.75 copies | 10.1 | 4.4 | 55 | 1.76 |
 | 8 seeds, up to 1.75 copies | 5.5 | 1.8 | 14 | 1.67 |
 | No supplement or other second copy while seeds deliver | 5.7 | 1.9 | 15 | 1.52 |
@@ -28,14 +28,14 @@ Simulated, with the jobs of the first 30 s, as means over seeds 1 to 12. *Excess
 
 Direct copies fail because the budget is one copy and the first 10 s have six downloaders, most of which cannot forward it. The missing resource is uplink, and idle peers have it.
 
-Real processes, the same commit, `--last-start 30s`, one run each. Both designs have the early supplement; *direct* has 1.9 copies, and *seeds* 1.5. Other work loaded the host.
+Real processes, the same commit, `--last-start 30s`, one run each. Both designs have the early supplement; *direct* has 1.9 copies, and *seeds* 1.5. Other work loaded the host, whose CPU peaked at 89 to 96%.
 
 | Seed | Design | Late | Very late | Sum of the waits (bounds), s | Origin MB | Idle round trip, p99, ms (least: 95) |
 |---|---|---|---|---|---|---|
-| 11 | Neither | 11 | 7 | 363 (210) | 132 | 206 |
+| 11 | Neither | 11 | 7 | 363 (210) | 132 | 224 |
 | | Direct | 12 | 5 | 322 | 158 | 117 |
 | | Seeds | 6 | 0 | 282 | 151 | 136 |
-| 5 † | Neither | 13 | 5 | 370 (243) | 103 | 224 |
+| 5 † | Neither | 13 | 5 | 370 (243) | 103 | 206 |
 | | Direct | 16 | 8 | 457 | 136 | 447 |
 | | Seeds | 12 | 7 | 396 | 121 | 517 |
 
