@@ -15,3 +15,4 @@
 | `lib/stalls.py` | Its threads are pinned to each processor, and held the script's interpreter lock while they waited for one. That delayed the script's client and mirror. | With the monitor, the sequential client took 5.7 to 9.2 s. | The monitor is a separate process: 5.4 to 5.7 s. |
 | `reverted-clocks-never-corrupt-files` | The publish must start within 4.7 s of a given time, and the set-up before it had only 5 s. | One run in 9 was 9 s late. The dry run probably waited for peers again. | The set-up has 20 s. |
 | `large-installation-fits-on-disk`, `replica-counts-over-slow-uplink` | The set-up's publish of 1,040 or 25,000 files exceeded 25 or 90 s. | One run each, at a load of 350 | Such a publish may take 600 s. |
+| `outage-query-asks-other-sources`, `stale-peer-refuses-withdrawn-file` | They repeated an attempt after a stall only if the peer had logged a timeout. 4020b43a removed that message, so they never did. | Reading | The attempt must instead have lasted as long as that timeout, 0.7 s. |

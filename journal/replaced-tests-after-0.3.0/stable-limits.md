@@ -8,6 +8,8 @@
 | `transfer/sequential-client-meets-speed-floor`, `withdrawal/route-change-does-not-delay-stored-package --whole-command` | A failed attempt is repeated if the host stalled during it. | The same limits. |
 | `delta/one-slow-response-does-not-select-rebuild --throttled`, `serve/machine-prefers-nearby-serve`, `store/pipelined-retired-packages-are-served` | Intermittent instead of expected failures. | The same checks, but a fix no longer forces the marker's removal. |
 | `publish/truncated-import-is-not-acknowledged`, `apt/upgrade-survives-loss-of-swarm-after-update`, `store/lowered-limit-keeps-live-files`, and the scripts that pause a daemon or step a clock | Only the set-up changed. | The same. |
+| `transfer/plain-file-resumes-at-another-mirror`, `withdrawal/http-request-after-withdrawal-is-refused` | A failed attempt is repeated after a measured stall, the first only if the file arrived in time. | The same limits. Each had failed once at a load of 300 to 400. |
+| `delta/progress-advances-during-rebuild` | It needs an idle host. | The same limit. It failed at loads above 250, probably because the low-priority worker really made no progress for 6 s. |
 | `publish_once` and `publish_archive` without a timeout | They wait 600 s instead of 90 or 25. | A timeout there was a failure of the set-up. `try_publish` keeps its 90 s. |
 
 ## Tests that 0.3.0 had loosened
@@ -18,7 +20,7 @@
 |---|---|
 | Four scripts that gained replicas | Each already had a form without replicas again. |
 | Nine expected failures that became tests of weaker promises | Unchanged here. Each concerns a limit that stays, or has its own fix or marker. |
-| `transfer/rare-package-outlives-its-downloader` | **Restored** as `--idle-mirror`. 0.3.0 fails it with 0.6 and 0.9 MB; the current program passed 19 of 19 runs. An attempt is repeated after a measured stall. |
+| `transfer/rare-package-outlives-its-downloader` | **Restored** as `--idle-mirror`, with a failure marker. 0.3.0 fails it with 0.6 and 0.9 MB, and the current program passed 21 of 21 runs. But it failed 6 of 6 while the first peer kept running, which is `--idle-mirror-only`. The difference is not explained. |
 | The simulated `shared-router` row with seed 1 | **Restored** beside the newer row: 2.0 s, 9.3 s and 7.8 MB, against limits of 4.5, 11.1 and 12.5. |
 | `packaging/rolling-upgrade-serves-apt` | **Restored:** upgrades are required after each node, in both directions. |
 | `delta/corrupt-prepared-delta-is-not-published` | **Restored:** the segment with the two bytes must be intact when it first appears. |

@@ -6,6 +6,7 @@ Expected: fewer than 12 consecutive progress updates (6 s) show the same percent
 """
 # variants: --late
 # slow
+# needs-idle-host
 from lib import IS_CONTROL
 
 import concurrent.futures

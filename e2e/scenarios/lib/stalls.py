@@ -2,13 +2,13 @@
 
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Self
 
-from lib.node import Node
-
 MIN_STALL_S, MAX_ATTEMPT_COUNT = 0.1, 6
+CONFIRMATION_TIMEOUT_S = 0.7
 # It starts with the script, so that a measurement does not wait for an interpreter. -I keeps lib/ out of its module path.
 HEARTBEAT_PROCESS = subprocess.Popen([sys.executable, "-I", Path(__file__).with_name("heartbeat.py")],
                                      stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
@@ -25,10 +25,13 @@ class StallMonitor:
 
     def __enter__(self) -> Self:
         toggle_measurement()
+        self.start_time = time.monotonic()
         return self
 
     def __exit__(self, *exception: object) -> None:
+        duration_s = time.monotonic() - self.start_time
         self.has_stalled = float(toggle_measurement()) >= MIN_STALL_S
+        self.may_have_failed_confirmation = self.has_stalled and duration_s >= CONFIRMATION_TIMEOUT_S
 
 
 def repeat_after_stall(run_attempt: Callable[[], tuple[object, str, bool]]) -> tuple[object, str]:
@@ -39,7 +42,3 @@ def repeat_after_stall(run_attempt: Callable[[], tuple[object, str, bool]]) -> t
             break
         print(f"the host stalled during this attempt: {observation}")
     return holds, observation
-
-
-def has_query_timed_out(peer: Node) -> bool:
-    return "the query for missed withdrawals timed out" in peer.log_path.read_text()

@@ -20,6 +20,7 @@ from lib.cluster import start_cluster
 from lib.httpclient import PipelinedClient
 from lib.mirror import Mirror
 from lib.process import start_thread
+from lib.stalls import StallMonitor, repeat_after_stall
 
 PATH, FAST_RATE = "pool/main/example_1_amd64.deb", 50_000_000
 FILE_SIZE, TIMEOUT_S, RATES = (
@@ -60,13 +61,15 @@ def check_promise():
         peer.wait_for_generation(generation)
         cluster.origin.kill_process()
 
-        start_time, client, responses = time.monotonic(), PipelinedClient(peer.http_address, [PATH], 2 * TIMEOUT_S), []
-        start_thread(lambda: responses.append(client.read_response())).join(TIMEOUT_S)
+        # The excess is what a mirror sends until the peer closes a response, so its limit is one of 50 ms at 200 kB/s.
+        with StallMonitor() as monitor:
+            start_time, client, responses = time.monotonic(), PipelinedClient(peer.http_address, [PATH], 2 * TIMEOUT_S), []
+            start_thread(lambda: responses.append(client.read_response())).join(TIMEOUT_S)
         has_arrived, sent_bytes = responses == [(200, content)], [mirror.sent_bytes for mirror in requested_mirrors]
         max_bytes = COPY_COUNT * FILE_SIZE + MAX_EXCESS_BYTES
         return has_arrived and sum(sent_bytes) <= max_bytes, (
             f"arrived: {has_arrived}, after {time.monotonic() - start_time:.1f} s; "
-            f"sent bytes: expected at most {max_bytes} in total, actual {sent_bytes}")
+            f"sent bytes: expected at most {max_bytes} in total, actual {sent_bytes}"), has_arrived and monitor.has_stalled
 
 
-run_check(check_promise)
+run_check(lambda: repeat_after_stall(check_promise))

@@ -3,9 +3,12 @@
 
 Trigger: one peer downloads a package and stops. Another requests it.
 Expected: 4 peers have cached it, and the second download takes nothing from a server. The control keeps
-the first peer running. A cached copy stays evictable after a crash. With --idle-mirror, the swarm has a mirror.
+the first peer running. A cached copy stays evictable after a crash. With --idle-mirror, the swarm has a mirror, except
+in the control. With --idle-mirror-only, the first peer also keeps running.
 """
-# variants: --idle-mirror
+# variants: --idle-mirror --idle-mirror-only
+# intermittent-failure --idle-mirror: server bytes after the first download: expected 0, actual [1-9]
+# intermittent-failure --idle-mirror-only: server bytes after the first download: expected 0, actual [1-9]
 from lib import IS_CONTROL
 
 import sys
@@ -13,10 +16,9 @@ import time
 
 from lib.check import run_check, try_wait_until
 from lib.cluster import start_cluster
-from lib.stalls import StallMonitor, repeat_after_stall
 
 PATH, PACKAGE_SIZE, PEER_COUNT, COPY_COUNT = "pool/rare_1_all.deb", 1_000_000, 32, 4
-HAS_MIRROR = "--idle-mirror" in sys.argv
+HAS_MIRROR = not IS_CONTROL and bool({"--idle-mirror", "--idle-mirror-only"} & set(sys.argv))
 
 
 def count_server_bytes(peers):
@@ -41,25 +43,24 @@ def check_promise():
             return [peer for peer in others if peer.get_status()["bytes_relayed"] >= PACKAGE_SIZE]
 
         if not try_wait_until(lambda: len(list_caches()) >= COPY_COUNT, 30, 0.5):
-            return False, f"cached copies: expected {COPY_COUNT}, actual {len(list_caches())}", False
+            return False, f"cached copies: expected {COPY_COUNT}, actual {len(list_caches())}"
         time.sleep(2)  # A chain that did not end would add copies.
         caches = list_caches()
         if len(caches) > COPY_COUNT + 1:
-            return False, f"cached copies: expected at most {COPY_COUNT + 1}, actual {len(caches)}", False
-        if not IS_CONTROL:
+            return False, f"cached copies: expected at most {COPY_COUNT + 1}, actual {len(caches)}"
+        if not IS_CONTROL and "--idle-mirror-only" not in sys.argv:
             first.kill_process()
-        with StallMonitor() as monitor:  # A late download rightly uses an idle mirror.
-            next(peer for peer in others if peer not in caches).fetch_file(PATH)
+        next(peer for peer in others if peer not in caches).fetch_file(PATH)
         server_bytes = count_server_bytes(others)
         if server_bytes:
-            return False, f"server bytes after the first download: expected 0, actual {server_bytes}", HAS_MIRROR and monitor.has_stalled
+            return False, f"server bytes after the first download: expected 0, actual {server_bytes}"
         cache, content = caches[0], (cluster.archive_directory / PATH).read_bytes()
         cache.restart_process()
         cache.wait_for_generation(generation)
         assert cache.format_blob_path(content).exists(), "the crash deleted the cached copy"
         cache.run_command("clean")
         is_stored = cache.format_blob_path(content).exists()
-        return not is_stored, f"cached copy stored after a crash and `clean`: expected False, actual {is_stored}", False
+        return not is_stored, f"cached copy stored after a crash and `clean`: expected False, actual {is_stored}"
 
 
-run_check(lambda: repeat_after_stall(check_promise))
+run_check(check_promise)

@@ -17,7 +17,7 @@ from lib.apt import find_error
 from lib.check import run_check, wait_until
 from lib.process import run_command
 from lib.site import start_site
-from lib.stalls import StallMonitor, has_query_timed_out, repeat_after_stall
+from lib.stalls import StallMonitor, repeat_after_stall
 
 IS_STORE_FULL = "--full-store" in sys.argv and not IS_CONTROL
 
@@ -41,7 +41,7 @@ def check_promise():
         run_command("nft", "delete table inet test")
         with StallMonitor() as monitor:
             result = machine.run_script("apt-get --yes install hello")
-        has_stalled = monitor.has_stalled and has_query_timed_out(peer)
+        has_stalled = monitor.may_have_failed_confirmation
         version = machine.get_installed_version("hello")
         assert version is not None or "withdrawn" in result.output, result.output
         return version is None, f"exit code {result.returncode}, installed version {version}, {find_error(result.output)}", has_stalled

@@ -21,7 +21,7 @@ from urllib.parse import urlsplit
 from lib.check import run_check, wait_until
 from lib.process import run_command
 from lib.site import start_site
-from lib.stalls import StallMonitor, has_query_timed_out, repeat_after_stall
+from lib.stalls import StallMonitor, repeat_after_stall
 
 PATH = "pool/main/hello_1_amd64.deb"
 IS_SUSPENSION = "--suspension" in sys.argv
@@ -53,14 +53,14 @@ def check_promise():
             with StallMonitor() as monitor:
                 result = subprocess.run([peer.binary_path, "get", "--state-directory", peer.state_directory, PATH],
                                         capture_output=True, text=True, timeout=25)
-            has_stalled = monitor.has_stalled and has_query_timed_out(peer)
+            has_stalled = monitor.may_have_failed_confirmation
             return result.returncode == 1, f"get exited {result.returncode}: {result.stderr.strip()}", has_stalled
         connection = http.client.HTTPConnection(peer.http_address, timeout=25)
         with StallMonitor() as monitor:
             connection.request("GET", f"/{PATH}")
             peer.process.send_signal(signal.SIGCONT)
             response = connection.getresponse()
-        has_stalled = monitor.has_stalled and has_query_timed_out(peer)
+        has_stalled = monitor.may_have_failed_confirmation
         return response.status == 404, f"the withdrawn file got status {response.status} with {len(response.read())} bytes", has_stalled
 
 
