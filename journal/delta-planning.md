@@ -208,7 +208,7 @@ The question for separate machines: do the final planner's ratios to f16bded hol
 gives each six times its share of the servers. It needs 100 machines with 2 cores and 3 servers. Seeds 9501 to 9503 were fixed in advance. None of them has a kernel,
 which is the case that missed, so 9506 is added as the next seed that has one.
 
-[The results](../docs/internals/deltas.md#results) have one run of each case. The installation's p99 met its target on all four seeds, with 0.47 for the kernel's.
+[The results](measurements-of-0.3.0.md#real-packages) have one run of each case. The installation's p99 met its target on all four seeds, with 0.47 for the kernel's.
 The earlier 0.55 was on another seed, and the planner before the five changes did not run here, so **these runs do not show how much those changes gained**.
 
 | Seconds: the median machine's wait / the median limit of cores and downlink | 9502 | 9506 |

@@ -1,6 +1,6 @@
 # Measurements after version 0.2.1
 
-These figures were in the manual until all were replaced by those of one commit, in [Performance](../docs/reference/performance.md).
+These figures were in the manual until all were replaced by [those of one commit](measurements-of-0.3.0.md).
 "Current" is the commit that each section names. **Bold** figures missed their limit. The commands are those of `pkgswarm-bench`,
 on virtual machines with 32 cores. Packages were random bytes.
 
