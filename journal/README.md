@@ -17,6 +17,10 @@ Codes such as B9 or R8, here and in the names of the recorder's rules, numbered 
 | Entry | Subject | Superseded |
 |---|---|---|
 | [content-servers](content-servers.md) | First copies from the origin and its replicas | |
+| [seeds](seeds.md) | Further first copies for idle peers | |
+| [tracker-outage](tracker-outage.md) | Server bytes while the trackers are down or recover | |
+| [stalls-of-departing-machines](stalls-of-departing-machines.md) | Stalls before an installation's last files | |
+| [speed-floor-misses](speed-floor-misses.md) | The remaining misses of the speed floor and of the server bytes | |
 | [resumption](resumption.md) | Resuming instead of hedging | |
 | [early-mirror-requests](early-mirror-requests.md) | Leaving no cached 404 at a mirror | |
 | [mirror-connections](mirror-connections.md) | Leaving apt its connections | |
@@ -34,7 +38,10 @@ Codes such as B9 or R8, here and in the names of the recorder's rules, numbered 
 | [scarce-pieces](scarce-pieces.md) | Storms in which nobody lags: a faster spread of new pieces, which was not kept | |
 | [fast-storms](fast-storms.md) | Storms on fast links, jitter, and full downlinks | |
 | [upload-rate-control](upload-rate-control.md) | Pacing an uplink of unknown rate | |
+| [receiver-queues](receiver-queues.md) | Telling a receiver's queue from the uplink's | |
+| [long-paths](long-paths.md) | Duplicate pieces at long round trips | |
 | [admission](admission.md) | Overload of a gateway and of the origin, and polls without a tracker | |
+| [http-overload](http-overload.md) | Deferring late HTTP connections | |
 | [fast-links](fast-links.md) | Which hash passes remain, and their overlap with the transfer | |
 | [large-file-start](large-file-start.md) | The pacer at the start of one large transfer | |
 | [lan-locality](lan-locality.md) | One copy for each LAN | |
@@ -76,6 +83,7 @@ Codes such as B9 or R8, here and in the names of the recorder's rules, numbered 
 | [apt-fallback-by-redirect](apt-fallback-by-redirect.md) | apt performs the fallback to servers | |
 | [lists-ahead-of-the-mirror](lists-ahead-of-the-mirror.md) | Which release file apt gets | |
 | [one-withdrawal-check](one-withdrawal-check.md) | One check for every delivery path | |
+| [hook-in-a-chroot](hook-in-a-chroot.md) | The check before dpkg in a chroot without `/proc` | |
 | [holds-on-lists](holds-on-lists.md) | Holds on apt's lists | |
 | [apt-integration](apt-integration.md) | A wrapper method instead of rewritten sources | |
 | [packaging](packaging.md) | The Debian package and its units | Rewriting of sources: [apt-integration](apt-integration.md) |
@@ -130,6 +138,8 @@ Codes such as B9 or R8, here and in the names of the recorder's rules, numbered 
 | [swarm-account](swarm-account.md) | Counting each peer's figures once, and limiting false ones | |
 | [publish-cost](publish-cost.md) | A publish that costs its change | |
 | [replicas](replicas.md) | When a replica counts | |
+| [one-copy-publish](one-copy-publish.md) | A publish waits only for the copies that a majority needs | |
+| [expiry-at-content-servers](expiry-at-content-servers.md) | What a node knows about an expiry that it has missed | |
 | [countersigned-withdrawals](countersigned-withdrawals.md) | Withdrawals that outlive their signing key | |
 | [second-rotation-of-a-day](second-rotation-of-a-day.md) | The epoch of a second rotation in one day | |
 | [reverted-clocks](reverted-clocks.md) | Why a jump has no random gap | |
@@ -144,6 +154,7 @@ Codes such as B9 or R8, here and in the names of the recorder's rules, numbered 
 | [tracker-throughput](tracker-throughput.md) | Answering 5,000 announces per second | |
 | [tracker-all-cores](tracker-all-cores.md) | Locks for each file, admission, memory and replication, on recorded traffic | |
 | [tracker-cpu](tracker-cpu.md) | Where a tracker's time goes; idle connections without goroutines; a restart of all trackers | |
+| [tracker-admission](tracker-admission.md) | Admission of handshakes, and resumption of silent connections | |
 | [fewer-announces](fewer-announces.md) | What a peer tells its tracker, and when | |
 
 ## Tests and benchmarks
@@ -174,8 +185,11 @@ Codes such as B9 or R8, here and in the names of the recorder's rules, numbered 
 | [parallel-simulator](parallel-simulator.md) | Simulating 50,000 peers | |
 | [multi-host](multi-host.md) | Storms on separate machines | |
 | [where-the-time-goes](where-the-time-goes.md) | Storms of 1,000 and 5,000 real peers, phase by phase | |
+| [staggered-storm](staggered-storm.md) | Where the time of a staggered storm goes | |
+| [large-swarm](large-swarm.md) | Thousands of real peers, with a restart of all trackers | |
 | [early-measurements](early-measurements.md) | Capacity, longevity and storage figures of version 0.1 | |
 | [measurements-before-0.2.1](measurements-before-0.2.1.md) | Storms, random workloads and other scenarios before 0.2.1 | |
 | [measurements-after-0.2.1](measurements-after-0.2.1.md) | Storms, days and publishes of several commits after 0.2.1 | |
+| [measurements-of-0.3.0](measurements-of-0.3.0.md) | Every run of that release, with its baselines and the invalid runs | |
 | [scenario-library](scenario-library.md) | One library and one runner for the scenarios | |
 | [leads-of-publishing](leads-of-publishing.md), [leads-of-store-and-deltas](leads-of-store-and-deltas.md) | Suspected bugs of 0.2.1, and their reproductions | |

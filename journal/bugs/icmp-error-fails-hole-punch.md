@@ -1,6 +1,6 @@
 # ICMP errors failed hole punches
 
-- **Found by:** a repeated test (K49; [real-networks.md](../real-networks.md)).
+- **Found by:** a repeated test ([real-networks.md](../real-networks.md)).
 - **Symptom:** Between routers that reject with ICMP errors, about 2% of the punches failed, and most if the round trip was short and the errors had no rate limit.
 - **Cause:** Each error ends the dial, but leaves the NAT open. A SYN that arrives before the next dial reaches the listener, whose sequence number the NAT refuses. Each punch had 6 to 300 such gaps.
 - **Fix, in part:** The second dial has a TTL of 32 and `IP_MINTTL` 33. Linux compares that with the header that an error quotes, so it ignores the errors, and the dial waits as behind a router that drops.

@@ -1,6 +1,6 @@
 # A loaded tracker did not recover from a pause
 
-- **Found by:** the model tester `limits` (K26).
+- **Found by:** the model tester `limits`.
 - **Symptom:** 40 s after one pause of 8 s at 70% load, 6,135 of 8,000 peers were connected, and their number was falling.
 - **Cause:** A peer closed its connection after 2 s of silence and dialed again. Each dial cost a handshake, a reachability test and an announce of all held keys, outside the tracker's admission.
   The tracker also computed the handshakes of clients that had left. That work made further peers time out.
