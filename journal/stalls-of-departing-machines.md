@@ -15,10 +15,12 @@ The tracker would have granted a lease or a supplement. But the node counted as 
 With 230 simulated peers, the second row lowered the stall from 4.6 to 2.5 s. Ending the pause of the mirrors was not tried, because it would also give them the common files.
 The change needs no new server bytes beyond the tracker's budget for supplements.
 
-| Real, 100 peers, seed 4, one run each on a loaded host | Longest stall, s | p50; p99, s | Server MB (limit 456) |
+| Real, 100 peers, seeds 4 to 7, on a shared host | Longest stall, s | p99, s | Server MB (limits 456 to 489) |
 |---|---|---|---|
-| 0.3.0 | 5.7 | 9.1; 14.7 | 225 |
-| With the change | 2.0 | 6.5; 14.9 | 366 |
+| 0.3.0 | 5.7†, 5.3†, 5.8, 4.5 | 14.7†, 52.6†, 15.6, 14.3 | 225†, 412†, 457, 278 |
+| With the change; from seed 5 on also with the other changes of that day | 2.0, 2.4†, 2.4, 2.8† | 14.9, 13.5†, 14.2, 14.5† | 366, 289†, 342, 351† |
 
-The difference in server bytes is in `late_wait` and `rare_file` (22 against 155 MB), which need a grant of spare capacity. Supplements rose by 2 MB.
-So the tracker probably refused that capacity for most of the first run only. One pair does not prove that the change has no part in it.
+† failed the check of the round trips. Two earlier pairs, of seeds 5 and 6, ran on a saturated host and are omitted: three of those four runs had median waits over a minute.
+
+**The target of 2 s is missed by up to 0.8 s.** The remaining stalls were not traced on real processes. A stall needs 0.7 to 2.5 s to be detected, and then round trips to the tracker and a mirror.
+The server bytes of both versions vary mostly in `late_wait` and `rare_file`, which depend on the tracker's grants of spare capacity.
