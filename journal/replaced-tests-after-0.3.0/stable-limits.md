@@ -10,6 +10,7 @@
 | `publish/truncated-import-is-not-acknowledged`, `apt/upgrade-survives-loss-of-swarm-after-update`, `store/lowered-limit-keeps-live-files`, and the scripts that pause a daemon or step a clock | Only the set-up changed. | The same. |
 | `transfer/plain-file-resumes-at-another-mirror`, `withdrawal/http-request-after-withdrawal-is-refused` | A failed attempt is repeated after a measured stall, the first only if the file arrived in time. | The same limits. Each had failed once at a load of 300 to 400. |
 | `delta/progress-advances-during-rebuild` | It needs an idle host. | The same limit. It failed at loads above 250, probably because the low-priority worker really made no progress for 6 s. |
+| `network/site-cache-is-preferred`, `network/site-includes-only-members` | They need an idle host. | The same limits. They depend on waits of 0.15 to 0.4 s, and failed on a saturated host. |
 | `publish_once` and `publish_archive` without a timeout | They wait 600 s instead of 90 or 25. | A timeout there was a failure of the set-up. `try_publish` keeps its 90 s. |
 
 ## Tests that 0.3.0 had loosened

@@ -7,6 +7,7 @@ Expected: no server bytes while the cache runs, and otherwise each file from the
 With --released, the servers run the previous release, and the site is a network. The control leaves the cache running.
 """
 # variants: --released
+# needs-idle-host
 
 from lib import IS_CONTROL
 

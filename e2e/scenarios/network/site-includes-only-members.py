@@ -7,6 +7,7 @@ servers, and neither they nor the holder dial each other. One that counts the ho
 With --network, the site is a network without a NAT. The control has only the member.
 """
 # variants: --network
+# needs-idle-host
 
 from lib import IS_CONTROL
 
