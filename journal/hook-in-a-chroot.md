@@ -22,11 +22,11 @@ By the source of apt 3, every hook runs after `chroot`: `DPkg::Pre-Invoke`, `Pre
 `..` then leads to the chroot's ancestors. apt's root is the one with `/usr/lib/apt` below which the chroot has its configured path.
 For a relative path or a symbolic link, it is the nearest that has the script. The first version took the nearest with apt, and a model tester showed
 that this skips the check in a chroot below another Debian root (`withdrawal/chroot-below-another-root-is-checked.py`).
-Except for the topmost directory, an ancestor counts only if it, its `usr` and its `etc` belong to the hook's user, and it is sticky or writable only by that user.
-Checking that only in a sticky directory [was a hole](bugs/chroot-hook-runs-file-of-ancestor-owner.md).
+Except for the topmost directory, an ancestor counts only if it, its `usr` and its `etc` belong to the hook's user, and only that user can write to them.
+Checking that only in a sticky directory [was a hole](bugs/chroot-hook-runs-file-of-ancestor-owner.md), and so was [accepting a sticky one](bugs/chroot-hook-runs-file-of-sticky-ancestor.md).
 
 ## What remains
 
 No mechanism reaches apt's root from every chroot, because that need only contain `sh` and dpkg. The hook fails instead of skipping the check if the chroot
-has neither `unshare` nor perl, if its `/usr` is not merged, or if apt's root is itself a chroot that belongs to another user. Mounting `/proc` avoids that.
+has neither `unshare` nor perl, if its `/usr` is not merged, or if apt's root is itself a chroot that another user owns or can write to. Mounting `/proc` avoids that.
 By reading, a chroot without `/proc` that is named by a relative path or a link, and lies inside a further root with pkgswarm, gets that root's check.

@@ -38,10 +38,14 @@ func (n archiveName) createUser(ctx context.Context) error {
 		flags.Changed("export-directory") || flags.Changed("key") {
 		return nil
 	}
-	output, err := exec.CommandContext(ctx, "/usr/sbin/adduser", "--quiet", "--system", "--group", "--no-create-home",
-		"--home", "/nonexistent", n.formatUserName()).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("create the user %s: %w\n%s", n.formatUserName(), err, bytes.TrimSpace(output))
+	for _, arguments := range [][]string{
+		{"--quiet", "--system", "--group", "--no-create-home", "--home", "/nonexistent", n.formatUserName()},
+		// That group may read the machine's shared settings.
+		{"--quiet", n.formatUserName(), "pkgswarm-peer"},
+	} {
+		if output, err := exec.CommandContext(ctx, "/usr/sbin/adduser", arguments...).CombinedOutput(); err != nil {
+			return fmt.Errorf("create the user %s: %w\n%s", n.formatUserName(), err, bytes.TrimSpace(output))
+		}
 	}
 	if err := durable.MkdirAllPublic(filepath.Dir(n.locateUserDropIn())); err != nil {
 		return err

@@ -6,13 +6,14 @@ is then withdrawn. --relative names the root by a relative symbolic link, and --
 With --user-namespace, apt runs in a new one, which cannot mount /proc. With --enabled, `apt enable` has run in the chroot
 before the withdrawal, and every node is stopped.
 With --planted-root, another user has created a root with a hook in the chroot's parent, /tmp. With --without-programs, the
-chroot lacks unshare too. Only then can the hook not reach apt's root, so it must refuse the withdrawn package.
+chroot lacks unshare too. The hook then cannot reach apt's root, as it cannot trust a sticky one, so it must refuse both packages.
 With --perl, the chroot has perl instead of unshare.
 Expected, on apt 2.6 and apt 3: only the permitted package is installed, and the planted hook does not run.
 The control mounts /proc.
 """
 # variants: --relative --sticky-root --user-namespace --enabled --perl --planted-root --without-programs
 # expected-failure --without-programs: ^permitted package installed: expected True, actual False
+# expected-failure --sticky-root: ^permitted package installed: expected True, actual False
 from lib import IS_CONTROL
 
 import sys
