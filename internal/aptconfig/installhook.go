@@ -27,7 +27,8 @@ func formatInstallHook(scriptPath string) string {
 		// user namespace, where its owner is not mapped.
 		`root=$(run /bin/sh -c 'set -f; IFS= d=. r=; owns() { [ -O $d/$1 ] && [ ! -L $d/$1 ] &&`,
 		`mode=$(/bin/stat -c %a $d/$1) && [ $((0$mode & 022)) = 0 ]; };`,
-		`until [ $d -ef $d/.. ]; do d=$d/..; [ $d -ef $d/.. ] || { owns . && owns usr && owns etc; } || continue;`,
+		`until [ $d -ef $d/.. ] || [ ! -d $d/.. ]; do d=$d/..;`,
+		`[ $d -ef $d/.. ] || { owns . && owns usr && owns etc; } || continue;`,
 		`[ -d $d/usr/lib/apt ] && [ $d/$1 -ef . ] && r=$d && break; [ -x $d$0 ] && r=${r:-$d}; done;`,
 		`echo ${r:?}' $hook $target 2>/dev/null) ||`,
 		`{ echo pkgswarm needs /proc in DPkg::Chroot-Directory >&2; exit 1; };`,
