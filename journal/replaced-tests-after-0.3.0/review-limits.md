@@ -1,6 +1,6 @@
 # Independent check of the `*-limits.md` records
 
-A model reviewer, who wrote none of these changes, read every change to an existing test since 13f4846b, and ran no test.
+A model reviewer, who wrote none of these changes, read every change to an existing test from 13f4846b to 01b95300, and ran no test.
 No random seed was replaced. "Unrecorded" means that no other `*-limits.md` file names the change.
 
 ## Looser
@@ -16,6 +16,7 @@ No random seed was replaced. "Unrecorded" means that no other `*-limits.md` file
 | `packaging/state-of-every-release-is-continued` | A wait of the set-up has 120 s instead of 15. | Yes |
 | `transfer/exporting-mirror-does-not-wait-for-desktop` | A fifth of the workload in the same time. The mutant still fails. | Yes |
 | The control of `transfer/unknown-path-does-not-wait-for-blocked-origin` | It has no firewall, and its former case has a failure marker. | Yes |
+| `withdrawal/chroot-without-proc-is-checked --sticky-root` | A new case became an expected failure. The withdrawn package must still be refused. | Yes |
 | `serve/machine-prefers-nearby-serve`, `store/pipelined-retired-packages-are-served` | Intermittent instead of expected failures. | Yes |
 | `delta/progress-advances-during-rebuild`, `network/site-cache-is-preferred`, `network/site-includes-only-members` | They no longer run under load. | Yes |
 | `delta/previous-tracker-does-not-delay-download`, and one case of `TestOnlyATrackerThatNeverAnswersEndsTheWait` | Deleted with the support for 0.2.1. | Yes |
