@@ -5,3 +5,6 @@
 | `parent-suite-does-not-replace-nested-suite.py` | The set-up signs the release once, with its final names. | It used to sign a release with other names first, which `serve` rightly took for a correction if it looked in between. Trigger and expectation are the same. |
 | `replication_test.go` | One more argument of `sendFiles` | No expectation changed. |
 | `chroot-without-proc-is-checked.py --sticky-root` | **Looser:** an expected failure. The withdrawn package must still be refused. | Accepting a sticky root [was a local root hole](../bugs/chroot-hook-runs-file-of-sticky-ancestor.md). The case is in no release. |
+| `silent-tracker-does-not-delay-download.py`, `start-in-large-swarm-queries-few-mirrors.py` | They repeat an attempt only after a measured stall of the host. | [The review](review-limits.md) rejected taking the best of several attempts. |
+| `long-round-trip-causes-few-duplicates.py`, `stale-mirror-hides-no-withdrawal.py` | They need an idle host. | Both depend on timeouts of about a second. No limit changed. |
+| `update-of-one-source-keeps-other-lists.py`, `reset-lists-accept-archive-before-signing.py` | The set-up repeats its update until the lists are ahead. | A loaded origin can miss the probe's 0.8 s. |

@@ -37,8 +37,7 @@ def check_promise():
         else:
             peer.wait_for_generation(site.publish_suite([("hello", "2", 1000)], synchronizes_mirror=False, is_detached=IS_DETACHED))
         for machine in machines:
-            machine.require_success("apt-get update --error-on=any")
-            assert machine.get_candidate("hello") == "2", "apt lacks the later lists"
+            machine.update_until_candidate("hello", "2")
         if IS_HELD:
             peer.run_command("hold")
         results = []

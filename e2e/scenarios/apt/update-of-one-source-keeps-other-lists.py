@@ -32,8 +32,7 @@ def check_promise():
         machines = [site.create_machine(release).enable_peer(peer) for release in RELEASES]
         peer.wait_for_generation(site.publish_suite([("hello", "2", 10), ("tool", "1", 10)], synchronizes_mirror=False))
         for machine in machines:
-            machine.require_success("apt-get update")
-            assert machine.get_candidate("hello") == "2"
+            machine.update_until_candidate("hello", "2")
         site.cluster.origin.stop_process()
         errors = []
         for machine in machines:

@@ -4,7 +4,7 @@
 Trigger: a peer downloads 1 MB from 4 holders with a round trip of 1 s. No packet is lost, and no server has the file.
 Expected: the received piece bytes are at most 1.05 times the size. The control has a round trip of 0.1 s.
 """
-
+# needs-idle-host
 from lib import IS_CONTROL
 
 import time

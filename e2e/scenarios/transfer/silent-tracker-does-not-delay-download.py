@@ -11,13 +11,12 @@ import time
 
 from lib.check import run_check
 from lib.cluster import start_cluster
+from lib.stalls import StallMonitor, repeat_after_stall
 
 TIME_LIMIT_S = 1.1
-# A stall of the host can delay one attempt. Without the promise, each takes 2 s or more.
-MAX_ATTEMPT_COUNT = 5
 
 
-def measure_download():
+def check_promise():
     with start_cluster(has_mirror=True) as cluster:
         generation, peer = cluster.publish_suite([("hello", "1", 100_000)]), cluster.start_peer()
         peer.wait_for_generation(generation)
@@ -25,16 +24,11 @@ def measure_download():
         time.sleep(2)  # The peer ends its start.
         for tracker in [] if IS_CONTROL else cluster.trackers:
             tracker.pause_process()
-        start_time = time.monotonic()
-        peer.fetch_file("pool/hello_1_all.deb")
-        return time.monotonic() - start_time
+        with StallMonitor() as monitor:
+            start_time = time.monotonic()
+            peer.fetch_file("pool/hello_1_all.deb")
+            duration_s = time.monotonic() - start_time
+        return duration_s <= TIME_LIMIT_S, f"wait: expected at most {TIME_LIMIT_S} s, actual {duration_s:.1f} s", monitor.has_stalled
 
 
-def check_promise():
-    for _ in range(MAX_ATTEMPT_COUNT):
-        if (duration_s := measure_download()) <= TIME_LIMIT_S:
-            break
-    return duration_s <= TIME_LIMIT_S, f"wait: expected at most {TIME_LIMIT_S} s, actual {duration_s:.1f} s"
-
-
-run_check(check_promise)
+run_check(lambda: repeat_after_stall(check_promise))

@@ -23,11 +23,10 @@ from lib.mirror import Mirror
 from lib.network import split_address
 from lib.node import FirewalledPeer, list_ports
 from lib.protocol import create_session_context, encode_field, encode_varint
+from lib.stalls import StallMonitor, repeat_after_stall
 
 MIRROR_COUNT, MOCK_PEER_COUNT, MAX_QUERIED_COUNT, OBSERVATION_S = 12, 2010, 2, 3
 SHARING_OFF = 2
-# A peer rightly asks every mirror if a stall of the host delays the origin's answer by 0.5 s.
-MAX_ATTEMPT_COUNT = 4
 
 
 def connect_mock_peer(cluster, tracker, index):
@@ -70,12 +69,16 @@ def check_promise():
         peer.wait_for_generation(generation)
         peer.wait_for_status("tracker_connected", True)
         time.sleep(OBSERVATION_S)
-        for _ in range(MAX_ATTEMPT_COUNT):
-            if (queried_count := count_queried_mirrors(peer, tracker, mirrors)) <= MAX_QUERIED_COUNT:
-                break
-        return queried_count <= MAX_QUERIED_COUNT, (
-            f"mirrors asked for the state: expected at most {MAX_QUERIED_COUNT}, actual {queried_count} of {MIRROR_COUNT}; "
-            f"the tracker has {len(connections)} mock peers")
+
+        def run_attempt():
+            # A peer rightly asks every mirror if a stall of the host delays the origin's answer by 0.5 s.
+            with StallMonitor() as monitor:
+                queried_count = count_queried_mirrors(peer, tracker, mirrors)
+            return queried_count <= MAX_QUERIED_COUNT, (
+                f"mirrors asked for the state: expected at most {MAX_QUERIED_COUNT}, actual {queried_count} of {MIRROR_COUNT}; "
+                f"the tracker has {len(connections)} mock peers"), monitor.has_stalled
+
+        return repeat_after_stall(run_attempt)
 
 
 run_check(check_promise)

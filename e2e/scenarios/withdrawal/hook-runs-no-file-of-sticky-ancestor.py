@@ -8,6 +8,7 @@ That needs fs.protected_symlinks=0, or else a sticky directory that only a group
 Expected, on apt 2.6 and apt 3: the user's program does not run. The control mounts /proc in the image.
 """
 # variants: --race
+# slow
 from lib import IS_CONTROL
 
 import os

@@ -7,7 +7,7 @@ With --own-mirror, no tracker is paused, but the peer reaches only the roster's 
 Expected: the installation is refused. In the control, the roster's mirror has no state, so that it confirms nothing.
 """
 # variants: --distant-origin --own-mirror
-
+# needs-idle-host
 from lib import IS_CONTROL
 
 import sys
