@@ -66,6 +66,13 @@ func readTCPInfo(conn net.Conn) (info unix.TCPInfo) {
 	return info
 }
 
+// EstimateMaxRoundTrip returns TCP's smoothed round trip plus four mean deviations, or zero for a closed connection.
+// Unlike the smoothed value, the sum follows a sudden increase with the first sample.
+func EstimateMaxRoundTrip(conn net.Conn) time.Duration {
+	info := readTCPInfo(conn)
+	return (time.Duration(info.Rtt) + 4*time.Duration(info.Rttvar)) * time.Microsecond
+}
+
 // MinRoundTrip returns the shortest round trip that TCP has measured, or zero for a closed connection.
 func (c *Conn) MinRoundTrip() time.Duration {
 	return time.Duration(readTCPInfo(c.socket).Min_rtt) * time.Microsecond

@@ -18,8 +18,8 @@ func (e *Exchange) buildPoolRequest(d *download, request *scheduler.ServerReques
 		OnPiece: func(pieceIndex int) {
 			e.postEvent(func() { e.scheduler.HandleServerPiece(request, pieceIndex) })
 		},
-		OnLatency: func(latency time.Duration) {
-			e.postEvent(func() { e.scheduler.HandleServerLatency(request, latency) })
+		OnLatency: func(latency, maxRoundTrip time.Duration) {
+			e.postEvent(func() { e.scheduler.HandleServerLatency(request, latency, maxRoundTrip) })
 		},
 		// A waiter that permits plain HTTP would reveal the file's name by its own download.
 		RequiresTLS: len(d.waiters) > 0 &&

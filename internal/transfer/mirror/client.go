@@ -136,13 +136,15 @@ func (c *client) newRequestContext(ctx context.Context) (context.Context, contex
 }
 
 // withLatencyTrace gives onLatency, unless that is nil, the latency of each of the sequential requests under ctx.
-func withLatencyTrace(ctx context.Context, onLatency func(time.Duration)) context.Context {
+func withLatencyTrace(ctx context.Context, onLatency func(latency, maxRoundTrip time.Duration)) context.Context {
 	var sendTime atomic.Pointer[time.Time]
+	var connection atomic.Pointer[net.Conn]
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn:      func(info httptrace.GotConnInfo) { connection.Store(&info.Conn) },
 		WroteRequest: func(httptrace.WroteRequestInfo) { sendTime.Store(new(time.Now())) },
 		GotFirstResponseByte: func() {
-			if sentAt := sendTime.Swap(nil); sentAt != nil && onLatency != nil {
-				onLatency(time.Since(*sentAt))
+			if sentAt, conn := sendTime.Swap(nil), connection.Load(); sentAt != nil && conn != nil && onLatency != nil {
+				onLatency(time.Since(*sentAt), transport.EstimateMaxRoundTrip(*conn))
 			}
 		},
 	})

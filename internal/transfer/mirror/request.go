@@ -39,7 +39,8 @@ type Request struct {
 	// that piece is stored, even if it was stored before. Pieces outside the range may be stored too, without a call.
 	OnPiece func(pieceIndex int)
 	// OnLatency, if not nil, receives the time from each request for content to its first byte, on any goroutine.
-	OnLatency func(time.Duration)
+	// maxRoundTrip is the result of [transport.EstimateMaxRoundTrip] for the request's connection.
+	OnLatency func(latency, maxRoundTrip time.Duration)
 
 	// RequiresTLS restricts the HTTP requests, redirects included, to https URLs.
 	RequiresTLS bool

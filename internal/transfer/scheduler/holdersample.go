@@ -14,25 +14,35 @@ const (
 	// for at most maxRecoveryTime.
 	minRecoveredShare = 0.75
 	maxRecoveryTime   = 2 * time.Minute
+	// That requires a new tracker connection within maxSizeReportDelay of the report, before or after it.
+	maxSizeReportDelay = 5 * time.Second
 	// In a swarm below minSampledSwarmSize, the neighbors are too large a part of it to be a sample.
 	minSampledSwarmSize = 32
 )
 
-// swarmRecovery describes a sudden fall of the swarm's reported size.
+// swarmRecovery describes a fall of the swarm's reported size, and the last new tracker connection.
 type swarmRecovery struct {
-	earlierSize int
-	endsAt      time.Duration
+	earlierSize                     int
+	reportedAt, connectedAt, endsAt time.Duration
 }
 
 // recordSwarmSize applies a tracker's report.
 func (s *Scheduler) recordSwarmSize(size int) {
 	r, earlierSize := &s.recovery, s.estimateSwarmSize()
 	if earlierSize < minSampledSwarmSize || float64(size) >= minRecoveredShare*float64(earlierSize) {
-		*r = swarmRecovery{}
+		*r = swarmRecovery{connectedAt: r.connectedAt}
 	} else if s.now >= r.endsAt {
-		*r = swarmRecovery{earlierSize, s.now + maxRecoveryTime}
+		r.earlierSize, r.reportedAt = earlierSize, s.now
+		r.detectRestart()
 	}
 	s.tracker.swarmSize = size
+}
+
+// detectRestart starts the recovery if the fall came with a new connection. On an old one, the peers have left.
+func (r *swarmRecovery) detectRestart() {
+	if r.earlierSize > 0 && (r.reportedAt-r.connectedAt).Abs() <= maxSizeReportDelay {
+		r.endsAt = r.reportedAt + maxRecoveryTime
+	}
 }
 
 // estimateSwarmSize includes the peers that have yet to reconnect.

@@ -89,3 +89,28 @@ func TestSwarmThatHasShrunkCountsAsCompleteAfterTheRecoveryTime(t *testing.T) {
 			sampledSwarmSize/2, r.hasCompleteCounts(), r.estimateSwarmSize())
 	}
 }
+
+func TestSmallerSwarmMakesCountsIncompleteOnlyOnANewConnection(t *testing.T) {
+	reportSize := func(r *recorder) { r.HandleReply(discovery.Reply{SwarmSize: sampledSwarmSize / 2}) }
+	connectTracker := func(r *recorder) { r.SetTrackerConnected(true) }
+	pauseMinute := func(r *recorder) { r.advanceBy(time.Minute) }
+	for name, test := range map[string]struct {
+		events          []func(*recorder)
+		expectsComplete bool
+	}{
+		"old connection":           {[]func(*recorder){reportSize}, true},
+		"unrelated new connection": {[]func(*recorder){reportSize, pauseMinute, connectTracker}, true},
+		"report, then connection":  {[]func(*recorder){reportSize, connectTracker}, false},
+		"connection, then report":  {[]func(*recorder){connectTracker, reportSize}, false},
+	} {
+		r := newSampleRecorder()
+		pauseMinute(r)
+		for _, playEvent := range test.events {
+			playEvent(r)
+			r.advanceBy(time.Second)
+		}
+		if actual := r.hasCompleteCounts(); actual != test.expectsComplete {
+			t.Errorf("%s: complete counts: expected %t, actual %t", name, test.expectsComplete, actual)
+		}
+	}
+}

@@ -75,6 +75,7 @@ func (s *Scheduler) selectLocalRole(n *neighbor, d *download) sessionpb.LocalRol
 // startLocality prepares the first subscriptions of d.
 func (s *Scheduler) startLocality(d *download) {
 	d.locality.isFetcher = d.locality.isFetcher || (!s.sharesLink() && !s.HasSite)
+	s.probeForSequentialClient(d)
 	s.probeLocalNeighbors(d)
 	s.maintainSiteUse(d)
 }
@@ -86,6 +87,43 @@ func (s *Scheduler) probeLocalNeighbors(d *download) {
 		return
 	}
 	s.site.probedAt = s.now
+	s.sendLocalProbes(d)
+}
+
+// probeForSequentialClient sends a probe with the subscriptions of a later file of the upgrade, if that is the only
+// download and would wait for the LAN. No other offer then precedes that of d, so the answers end the wait.
+func (s *Scheduler) probeForSequentialClient(d *download) {
+	s.site.sequentialProbedAt = 0
+	if s.uploadLimit.LANOnly && s.site.probedAt >= s.downlink.upgradeStartedAt && s.awaitsUnlistedHolder() &&
+		!slices.ContainsFunc(s.downloads.values, func(other *download) bool { return other != d && !other.ended }) {
+		s.site.sequentialKey, s.site.sequentialProbedAt = d.Key, s.now
+		s.sendLocalProbes(d)
+	}
+}
+
+// hasSequentialAnswers reports whether the responsive LAN neighbors have answered probeForSequentialClient for d.
+func (s *Scheduler) hasSequentialAnswers(d *download) bool {
+	probedAt := s.site.sequentialProbedAt
+	return probedAt != 0 && s.site.sequentialKey == d.Key &&
+		!slices.ContainsFunc(s.neighbors.values, func(n *neighbor) bool {
+			return n.kind == LocalNeighbor && n.isResponsive() && len(n.offers) > 0 && n.offers[0].SentAt <= probedAt
+		})
+}
+
+// resumeSequentialDownload follows the answers and offers of a LAN neighbor. It saves the wait for the maintenance.
+func (s *Scheduler) resumeSequentialDownload() {
+	if d := s.downloads.get(s.site.sequentialKey); d != nil && !d.ended && s.hasSequentialAnswers(d) {
+		s.maintainLocality(d)
+		s.fillServerRequests()
+	}
+}
+
+// awaitsUnlistedHolder reports whether a LAN neighbor that the tracker does not count may yet offer a download.
+func (s *Scheduler) awaitsUnlistedHolder() bool {
+	return s.awaitsLocalAnswer() || s.awaitsLocalOffer(s.downlink.upgradeStartedAt)
+}
+
+func (s *Scheduler) sendLocalProbes(d *download) {
 	for _, n := range s.neighbors.values {
 		if n.kind == LocalNeighbor && n.isResponsive() && n.subscriptions.get(d.Key) == nil {
 			s.sendProbe(n)
@@ -247,9 +285,9 @@ func (s *Scheduler) expectsLocalHolder(d *download) bool {
 		return false
 	case d.request.answered && d.request.holderCount == 0 && !s.HasSiteCache && !s.followsLANLease(d):
 		// The tracker's count omits a holder that shares only on the LAN, as a cache and the neighbors of such a
-		// node may. These get one wait for the whole upgrade, so that a client without pipelining has none for
-		// each file.
-		return s.uploadLimit.LANOnly && (s.awaitsLocalAnswer() || s.awaitsLocalOffer(s.downlink.upgradeStartedAt))
+		// node may. These get one wait at the start of the upgrade, and another while they deliver. For a client
+		// without pipelining, that takes one round trip.
+		return s.uploadLimit.LANOnly && s.awaitsUnlistedHolder() && !s.hasSequentialAnswers(d)
 	}
 	return s.awaitsLocalOffer(d.startedAt)
 }

@@ -258,3 +258,39 @@ func TestLeaseOfALANOnlyPeerWaitsOnceForItsNeighbors(t *testing.T) {
 		}
 	}
 }
+
+func TestSequentialClientWaitsOneRoundTripAfterAFileFromTheLAN(t *testing.T) {
+	first, next := index.Blob{Key: 500, Size: index.MinPieceSize}, index.Blob{Key: 501, Size: index.MinPieceSize}
+	for _, test := range []struct{ hasHolder, isPipelined, expectsRequest bool }{
+		{false, false, true}, {true, false, false}, {false, true, false},
+	} {
+		r := newRecorder()
+		r.SetUploadPolicy(UploadPolicy{Enabled: true, LANOnly: true})
+		r.AddNeighbor(neighborID, LocalNeighbor)
+		startFile := func(blob index.Blob) {
+			r.StartDownload(Download{Blob: blob, HasPieceHashes: true, Demand: Demand{Client: 1}})
+			r.advanceBy(startBatchDelay)
+			r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: blob.Key, LeaseBytes: blob.Size}}})
+		}
+		answerProbes := func(blob index.Blob, isOffered bool) {
+			message := &sessionpb.Message{
+				Answers: slices.Repeat([]*sessionpb.Answer{{}}, len(r.neighbors.get(neighborID).offers)),
+			}
+			if isOffered {
+				message.Offers = newCompleteOffer(blob, 32).Offers
+			}
+			r.receive(message)
+		}
+		startFile(first)
+		answerProbes(first, true)
+		r.HandlePiece(neighborID, first.Key, 0, true)
+		r.StopDownload(first.Key, true)
+		if startFile(next); test.isPipelined {
+			startFile(missingBlob)
+		}
+		earlyCount := len(r.requests)
+		if answerProbes(next, test.hasHolder); earlyCount > 0 || (len(r.requests) > 0) != test.expectsRequest {
+			t.Errorf("%+v: actual %d server requests before the answer, and %d after", test, earlyCount, len(r.requests))
+		}
+	}
+}

@@ -52,6 +52,9 @@ func (s *Scheduler) applyMessage(n *neighbor, message *sessionpb.Message) error 
 	for _, offer := range message.Offers {
 		s.answerOffer(n, offer)
 	}
+	if n.kind == LocalNeighbor && len(message.Answers) > 0 {
+		s.resumeSequentialDownload()
+	}
 	for _, key := range message.RelayKeys {
 		s.handleRelayRequest(n, index.BlobKey(key))
 	}

@@ -79,7 +79,7 @@ func TestFallbackLeavesTheContentServerOnceAMirrorKeepsUp(t *testing.T) {
 			r.advanceBy(activeMaintenanceInterval)
 		}
 		hadAccess := d.hasOriginAccess()
-		r.HandleServerLatency(r.requests[0], test.latency)
+		r.HandleServerLatency(r.requests[0], test.latency, test.latency)
 		r.advanceBy(test.duration)
 		if request := r.deliverRequest(); request.FromOrigin || !hadAccess || d.hasOriginAccess() != test.keepsAccess {
 			t.Errorf("%+v: expected a mirror's request and earlier access, actual origin %t, access %t and then %t",

@@ -24,7 +24,7 @@ func (r *recorder) answerFromDistantMirror(latency, outageEnd time.Duration) (de
 			r.HandleServerResult(request, ServerFailed)
 			continue
 		}
-		r.HandleServerLatency(request, age)
+		r.HandleServerLatency(request, age, 0)
 		r.HandleServerPiece(request, request.FirstPiece)
 		r.HandleServerResult(request, ServerDelivered)
 		deliveredCount++
@@ -48,6 +48,28 @@ func TestRequestsToADistantMirrorStayParallelAfterAnOutageOfAnyLength(t *testing
 		}
 		if deliveredCount != fileCount {
 			t.Errorf("outage of %v: files after %v: expected %d, actual %d", outage, timeout, fileCount, deliveredCount)
+		}
+	}
+}
+
+func TestLateMirrorYieldsToTheOriginUnlessThePathIsLong(t *testing.T) {
+	for _, test := range []struct {
+		latency, maxRoundTrip time.Duration
+		expectsOrigin         bool
+	}{
+		{3 * time.Second, time.Millisecond, true},
+		{5 * time.Second, time.Millisecond, true},
+		{3 * time.Second, 3 * time.Second, false},
+	} {
+		r := startFallback(1, Demand{Client: 1}, 0)
+		r.advanceBy(test.latency)
+		r.HandleServerLatency(r.requests[0], test.latency, test.maxRoundTrip)
+		for endTime := r.requests[0].sentAt + maxFallbackDelay + time.Second; r.now < endTime; r.refuseSessions() {
+			r.advanceBy(activeMaintenanceInterval)
+		}
+		actual := slices.ContainsFunc(r.requests, func(request *ServerRequest) bool { return request.FromOrigin })
+		if actual != test.expectsOrigin {
+			t.Errorf("%+v: request to the origin 1 s after maxFallbackDelay: actual %t", test, actual)
 		}
 	}
 }

@@ -39,6 +39,9 @@ type siteState struct {
 	known  []discovery.AddressGroup
 	// probedAt is the time of probeLocalNeighbors, and wholeOfferAt that of the last complete blob offered on the LAN.
 	probedAt, wholeOfferAt time.Duration
+	// sequentialKey is the download of probeForSequentialClient. sequentialProbedAt is zero once another one starts.
+	sequentialKey      index.BlobKey
+	sequentialProbedAt time.Duration
 }
 
 // neighborSiteState is what one session has said about sites.
