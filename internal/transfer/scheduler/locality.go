@@ -83,18 +83,24 @@ func (s *Scheduler) startLocality(d *download) {
 // probeLocalNeighbors sends a probe with the first subscriptions of an upgrade, if this node shares only on the LAN.
 // A neighbor that has a blob offers it with its answer.
 func (s *Scheduler) probeLocalNeighbors(d *download) {
-	if !s.uploadLimit.LANOnly || s.site.probedAt >= s.downlink.upgradeStartedAt {
+	if !s.uploadLimit.LANOnly || s.hasProbedFor(d) {
 		return
 	}
-	s.site.probedAt = s.now
+	s.site.probedAt, s.site.hasProbedPackage = s.now, !d.isIndex
 	s.sendLocalProbes(d)
+}
+
+// hasProbedFor reports whether the upgrade's probe covers d. That of an index covers no package,
+// because an installation can follow its update within upgradeGap.
+func (s *Scheduler) hasProbedFor(d *download) bool {
+	return s.site.probedAt >= s.downlink.upgradeStartedAt && (d.isIndex || s.site.hasProbedPackage)
 }
 
 // probeForSequentialClient sends a probe with the subscriptions of a later file of the upgrade, if that is the only
 // download and would wait for the LAN. No other offer then precedes that of d, so the answers end the wait.
 func (s *Scheduler) probeForSequentialClient(d *download) {
 	s.site.sequentialProbedAt = 0
-	if s.uploadLimit.LANOnly && s.site.probedAt >= s.downlink.upgradeStartedAt && s.awaitsUnlistedHolder() &&
+	if s.uploadLimit.LANOnly && s.hasProbedFor(d) && s.awaitsUnlistedHolder() &&
 		!slices.ContainsFunc(s.downloads.values, func(other *download) bool { return other != d && !other.ended }) {
 		s.site.sequentialKey, s.site.sequentialProbedAt = d.Key, s.now
 		s.sendLocalProbes(d)
@@ -120,7 +126,7 @@ func (s *Scheduler) resumeSequentialDownload() {
 
 // awaitsUnlistedHolder reports whether a LAN neighbor that the tracker does not count may yet offer a download.
 func (s *Scheduler) awaitsUnlistedHolder() bool {
-	return s.awaitsLocalAnswer() || s.awaitsLocalOffer(s.downlink.upgradeStartedAt)
+	return s.awaitsLocalAnswer() || s.awaitsLocalOffer(max(s.downlink.upgradeStartedAt, s.site.probedAt))
 }
 
 func (s *Scheduler) sendLocalProbes(d *download) {

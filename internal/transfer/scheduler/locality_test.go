@@ -294,3 +294,22 @@ func TestSequentialClientWaitsOneRoundTripAfterAFileFromTheLAN(t *testing.T) {
 		}
 	}
 }
+
+func TestPackageThatFollowsAnIndexWaitsForTheLAN(t *testing.T) {
+	indexBlob := index.Blob{Key: 500, Size: index.MinPieceSize}
+	r := newRecorder()
+	r.SetUploadPolicy(UploadPolicy{Enabled: true, LANOnly: true})
+	r.AddNeighbor(neighborID, LocalNeighbor)
+	r.start(Download{Blob: indexBlob, IsIndex: true}, discovery.FileReply{LeaseBytes: indexBlob.Size})
+	r.receive(&sessionpb.Message{Answers: []*sessionpb.Answer{{}}})
+	for len(r.requests) == 0 {
+		r.advanceBy(activeMaintenanceInterval)
+	}
+	r.deliverRequest()
+	r.StopDownload(indexBlob.Key, true)
+	r.advanceBy(upgradeGap / 2)
+	r.start(Download{Blob: missingBlob}, discovery.FileReply{LeaseBytes: missingBlob.Size})
+	if len(r.requests) > 0 {
+		t.Errorf("before the neighbor's answer: expected no server request, actual %d", len(r.requests))
+	}
+}

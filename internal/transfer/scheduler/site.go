@@ -39,6 +39,8 @@ type siteState struct {
 	known  []discovery.AddressGroup
 	// probedAt is the time of probeLocalNeighbors, and wholeOfferAt that of the last complete blob offered on the LAN.
 	probedAt, wholeOfferAt time.Duration
+	// hasProbedPackage is set unless the download of probedAt was an index.
+	hasProbedPackage bool
 	// sequentialKey is the download of probeForSequentialClient. sequentialProbedAt is zero once another one starts.
 	sequentialKey      index.BlobKey
 	sequentialProbedAt time.Duration
