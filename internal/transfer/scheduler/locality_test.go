@@ -290,7 +290,7 @@ func TestSequentialClientWaitsOneRoundTripAfterAFileFromTheLAN(t *testing.T) {
 		}
 		earlyCount := len(r.requests)
 		if answerProbes(next, test.hasHolder); earlyCount > 0 || (len(r.requests) > 0) != test.expectsRequest {
-			t.Errorf("%+v: actual %d server requests before the answer, and %d after", test, earlyCount, len(r.requests))
+			t.Errorf("%+v: actual %d requests before the answer, and %d after", test, earlyCount, len(r.requests))
 		}
 	}
 }
