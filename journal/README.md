@@ -18,6 +18,7 @@ Codes such as B9 or R8, here and in the names of the recorder's rules, numbered 
 |---|---|---|
 | [content-servers](content-servers.md) | First copies from the origin and its replicas | |
 | [seeds](seeds.md) | Further first copies for idle peers | |
+| [optional-copies-in-a-storm](optional-copies-in-a-storm.md) | Relayed and cached copies in a storm | |
 | [tracker-outage](tracker-outage.md) | Server bytes while the trackers are down or recover | |
 | [stalls-of-departing-machines](stalls-of-departing-machines.md) | Stalls before an installation's last files | |
 | [speed-floor-misses](speed-floor-misses.md) | The remaining misses of the speed floor and of the server bytes | |
