@@ -39,6 +39,8 @@ A model tester found two more regressions.
 
 The table predates these two fixes. After them, at a load of 430, the five cases sent 1.38, 1.41, 1.82, 1.13 and 1.43 copies until the acknowledgement.
 
+In the reference storm, whose paths have delay, a publish still takes [1.6 to 1.8 times one copy](speed-after-0.3.0.md#the-publish-and-the-storm-with-replicas).
+
 ## Costs
 
 - If a leader fails, the others have lost the time for which they yielded.

@@ -14,4 +14,4 @@ Asking for a quarter as many relays across NATs saved 3 MB.
 | That, and no relay for a file that needs under 3 uplinks (commit 93db0ef0) | 2.2% | 23.7 | 25.5 | 418; 736 |
 
 **Decision.** The second row. Duplicates are under 1%, so the piece bytes are about 1.05 times the demand. It costs 2.5% of the compressed day's server bytes, whose limit is 680 MB.
-Fewer relays would help this storm, but they lengthen the p99 of the reference storm, which is the main measure. No real run confirms these figures.
+Fewer relays would help this storm, but they lengthen the p99 of the reference storm, which is the main measure. [speed-after-0.3.0.md](speed-after-0.3.0.md#firewalls) has real runs.

@@ -51,7 +51,7 @@ Commit 0d6cd1c3, seed 5. Only the first column's round trips passed the benchmar
 | Host CPU: mean; peak | 64%; 98% | 93%; 100% |
 
 † The host was saturated, and a tenth of the idle round trips were 60 ms or more too long. Two whole runs of earlier commits with seeds failed that check too, by 51 and 128 ms, and had 24 and 52 late jobs.
-In all three, the jobs with 100 Mbit/s or more that started at seconds 28 to 37 took 9 to 15 s. In the first column they take 3 to 9 s, as with 30708f76. **No valid whole run with seeds exists yet.**
+In all three, the jobs with 100 Mbit/s or more that started at seconds 28 to 37 took 9 to 15 s. In the first column they take 3 to 9 s, as with 30708f76. [speed-after-0.3.0.md](speed-after-0.3.0.md#the-staggered-storm) has valid whole runs on other seeds.
 
 Among the same 35 jobs, 30708f76 had 10 late and 5 very late ones. The two first machines with 300 Mbit/s downlinks now wait 7.4 and 8.8 s instead of 13.4 s, with bounds of 2.0 and 1.6 s.
 The last ones still wait for others: the origin's pacer and those of the seeds need several seconds to reach their links' rates.
