@@ -17,41 +17,96 @@ const pinsPath = "etc/apt/preferences.d/00-pkgswarm-withdrawals"
 // securityIndexPattern matches apt's description of an index whose suite's name ends with "-security".
 var securityIndexPattern = regexp.MustCompile(`^\S+ \S+-security/`)
 
-// ExcludedVersion is a version that apt must not select.
-type ExcludedVersion struct{ Name, Version, InstalledVersion string }
+// manualPriority is that of a suite such as backports, from which apt takes a package only on request. dpkg's status
+// file has it too.
+const manualPriority = 100
 
-func formatPins(excludedVersions []ExcludedVersion) string {
-	content := "# Written by pkgswarm after each update. These versions need a withdrawn file.\n"
-	for _, excluded := range excludedVersions {
-		name, _, _ := strings.Cut(excluded.Name, ":")
-		content += fmt.Sprintf("\n# %s installed %s\n", name, excluded.InstalledVersion) // The hook compares this line.
-		content += fmt.Sprintf("Package: %s\nPin: version %s\nPin-Priority: -1\n", excluded.Name, excluded.Version)
+// ExcludedVersion is a version that apt must not select.
+type ExcludedVersion struct{ Name, Version string }
+
+// formatPin returns the paragraph that gives priority to version. The hooks compare its comment.
+func (k packagePolicy) formatPin(version string, priority int) string {
+	name, _, _ := strings.Cut(k.name, ":")
+	return fmt.Sprintf("\n# %s installed %s\nPackage: %s\nPin: version %s\nPin-Priority: %d\n",
+		name, k.installedVersion, k.name, version, priority)
+}
+
+// formatPins returns the paragraphs that exclude each version that satisfies isExcluded. A manual upgrade gets none,
+// because a pin has precedence over --target-release.
+func (k packagePolicy) formatPins(isExcluded func(version string) bool) (pins string) {
+	candidate, needsInstalledPin := k.findCandidate(), false
+	for _, other := range k.otherVersions {
+		switch {
+		case k.installedVersion != "" && other.isUpgrade && other.priority <= manualPriority &&
+			other.priority < candidate.priority:
+			needsInstalledPin = needsInstalledPin || other.priority >= k.installedPriority
+		case isExcluded(other.version):
+			pins += k.formatPin(other.version, -1)
+		}
 	}
-	return content
+	if needsInstalledPin && isExcluded(k.candidateVersion) {
+		// Otherwise the manual upgrade would become the candidate. A later version of the candidate's suite still does.
+		pins += k.formatPin(k.installedVersion, manualPriority+1)
+	}
+	return pins
+}
+
+// findCandidate returns the zero value if the candidate is installed.
+func (k packagePolicy) findCandidate() listedVersion {
+	for _, other := range k.otherVersions {
+		if other.version == k.candidateVersion {
+			return other
+		}
+	}
+	return listedVersion{}
+}
+
+// ListPinnedNames returns the packages that have a pin. A name has an architecture only if that is foreign.
+func (s System) ListPinnedNames() (names []string, err error) {
+	content, err := os.ReadFile(s.resolvePath(pinsPath))
+	for line := range strings.Lines(string(content)) {
+		if name, isName := strings.CutPrefix(strings.TrimSpace(line), "Package: "); isName {
+			names = append(names, name)
+		}
+	}
+	return slices.Compact(names), err
 }
 
 // WritePins replaces the pins, unless it fails. The new ones exclude excludedVersions, and the other versions that
 // apt's lists have now of each of keptNames. So they cannot block a later fix, even if pkgswarm never runs again.
 func (p UpgradePlanner) WritePins(ctx context.Context, keptNames []string, excludedVersions []ExcludedVersion) error {
-	if len(keptNames) > 0 {
-		keptPackages, err := p.readVersions(ctx, keptNames)
-		if err != nil {
-			return err
+	names := slices.Clone(keptNames)
+	for _, excluded := range excludedVersions {
+		names = append(names, excluded.Name)
+	}
+	if len(names) == 0 {
+		return removeInOrder(p.system.resolvePath(pinsPath))
+	}
+	packages, err := p.readVersions(ctx, slices.Compact(slices.Sorted(slices.Values(names))))
+	if err != nil {
+		return err
+	}
+	var keptPackages []packagePolicy
+	var pins string
+	for _, policy := range packages {
+		isKept := slices.Contains(keptNames, policy.name)
+		if isKept {
+			keptPackages = append(keptPackages, policy)
 		}
-		for _, kept := range keptPackages {
-			for _, other := range kept.otherVersions {
-				excludedVersions = append(excludedVersions,
-					ExcludedVersion{kept.name, other.version, kept.installedVersion})
-			}
-		}
-		if err := p.checkPins(ctx, formatPins(excludedVersions), keptPackages); err != nil {
+		pins += policy.formatPins(func(version string) bool {
+			return isKept || slices.Contains(excludedVersions, ExcludedVersion{policy.name, version})
+		})
+	}
+	if len(keptPackages) > 0 {
+		if err := p.checkPins(ctx, pins, keptPackages); err != nil {
 			return err
 		}
 	}
-	path, content := p.system.resolvePath(pinsPath), formatPins(excludedVersions)
-	if len(excludedVersions) == 0 {
+	path := p.system.resolvePath(pinsPath)
+	if pins == "" {
 		return removeInOrder(path)
 	}
+	content := "# Written by pkgswarm after each update. The versions of priority -1 need a withdrawn file.\n" + pins
 	if previous, _ := os.ReadFile(path); string(previous) == content {
 		return nil // A write would make the peer compute its prefetch again.
 	}
@@ -64,12 +119,12 @@ func (p UpgradePlanner) checkPins(ctx context.Context, pins string, keptPackages
 	if err := os.WriteFile(pinsCopyPath, []byte(pins), 0o600); err != nil {
 		return err
 	}
-	pinned, err := p.planUpgrade(ctx)
+	pinned, err := p.planCommand(ctx, "dist-upgrade")
 	if err = cmp.Or(err, os.Remove(pinsCopyPath)); err != nil {
 		return err
 	}
 	for _, kept := range keptPackages {
-		if slices.Contains(pinned.downloadedNames, kept.name) {
+		if _, isUpgraded := pinned.downloads[kept.name]; isUpgraded {
 			return fmt.Errorf("another pin of %s has precedence", kept.name)
 		}
 		if version := kept.findIndependentUpgrade(); version != "" {
@@ -79,7 +134,7 @@ func (p UpgradePlanner) checkPins(ctx context.Context, pins string, keptPackages
 	if len(pinned.removedNames) == 0 {
 		return nil
 	}
-	original, err := p.planUpgrade(ctx)
+	original, err := p.planCommand(ctx, "dist-upgrade")
 	if names := pinned.listNewRemovals(original); err == nil && len(names) > 0 {
 		return fmt.Errorf("with pins, a full upgrade would remove %s", strings.Join(names, ", "))
 	}
@@ -90,14 +145,7 @@ func (p UpgradePlanner) checkPins(ctx context.Context, pins string, keptPackages
 // to some suites, such as unattended-upgrade, selects that version whether or not the candidate is withdrawn.
 // No such frontend omits a security suite, so a candidate from there has no independent upgrade.
 func (k packagePolicy) findIndependentUpgrade() string {
-	// manualPriority is that of a suite such as backports, from which apt takes a package only on request.
-	const manualPriority = 100
-	var candidateIndexes []string
-	for _, other := range k.otherVersions {
-		if other.version == k.candidateVersion {
-			candidateIndexes = other.indexes
-		}
-	}
+	candidateIndexes := k.findCandidate().indexes
 	if slices.ContainsFunc(candidateIndexes, securityIndexPattern.MatchString) {
 		return ""
 	}

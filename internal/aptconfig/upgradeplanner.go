@@ -14,8 +14,8 @@ import (
 )
 
 var (
-	// downloadPattern matches a line of --print-uris: the package's name and its architecture.
-	downloadPattern = regexp.MustCompile(`' ([^ _]+)_[^ _]+_([^ _.]+)\.\w+ \d+`)
+	// downloadPattern matches a line of --print-uris: the package's name, its architecture and its hash.
+	downloadPattern = regexp.MustCompile(`' ([^ _]+)_[^ _]+_([^ _.]+)\.\w+ \d+(?: SHA256:(\w+))?`)
 	// versionPattern matches a row of the version table of "apt-cache policy". The asterisks mark the installed one.
 	versionPattern = regexp.MustCompile(`^ (\*\*\*|   ) (\S+) (-?\d+)`)
 	// indexPattern matches a row below it, which has the priority and the description of an index.
@@ -33,12 +33,17 @@ type UpgradePlanner struct {
 // packagePolicy is the output of "apt-cache policy" for one package.
 type packagePolicy struct {
 	name, installedVersion, candidateVersion string
+	installedPriority                        int
 	// otherVersions is in descending order.
 	otherVersions []listedVersion
 }
 
-// upgradePlan is the effect of a full upgrade.
-type upgradePlan struct{ downloadedNames, removedNames []string }
+// upgradePlan is the effect of an upgrade or an installation.
+type upgradePlan struct {
+	// downloads maps a package's name to its hexadecimal SHA-256 hash, which may be empty.
+	downloads    map[string]string
+	removedNames []string
+}
 
 // listedVersion is a version of a package that is not installed.
 type listedVersion struct {
@@ -84,26 +89,42 @@ func (p UpgradePlanner) QueryCache(ctx context.Context, readOutput func(io.Reade
 // InstallsRecommends reports whether apt installs recommended packages.
 func (c Configuration) InstallsRecommends() bool { return !c.isFalse("APT::Install-Recommends") }
 
+// InstallsSuggests reports whether apt installs suggested packages.
+func (c Configuration) InstallsSuggests() bool {
+	return c.Lookup("APT::Install-Suggests") != "" && !c.isFalse("APT::Install-Suggests")
+}
+
 // LocateStatus returns the path of dpkg's status file.
 func (c Configuration) LocateStatus() string { return c.resolveDirectory("Dir::State::status") }
 
-func (p UpgradePlanner) planUpgrade(ctx context.Context) (upgradePlan, error) {
-	lines, err := p.system.runQuery(ctx, "apt-get",
-		"dist-upgrade", "--print-uris", "--quiet=1", "--yes", "--allow-downgrades", "--allow-remove-essential",
-		"--allow-unauthenticated",
+// ListDownloads maps the name of each package that apt-get would download for arguments to its hexadecimal SHA-256
+// hash, which may be empty. A name has an architecture only if that is foreign.
+func (p UpgradePlanner) ListDownloads(ctx context.Context, arguments ...string) (map[string]string, error) {
+	plan, err := p.planCommand(ctx, arguments...)
+	if err != nil {
+		return nil, err
+	}
+	return plan.downloads, nil
+}
+
+func (p UpgradePlanner) planCommand(ctx context.Context, arguments ...string) (upgradePlan, error) {
+	lines, err := p.system.runQuery(ctx, "apt-get", append([]string{
+		"--print-uris", "--quiet=1", "--yes", "--allow-downgrades", "--allow-remove-essential",
+		"--allow-unauthenticated", "--option=Acquire::ForceHash=SHA256",
 		// These fix the format of the list of removals.
 		"--verbose-versions=false", "--purge=false", "--option=APT::Output-Version=0",
-		"--option=Dir::Etc::preferencesparts="+p.directory,
-		"--option=Dir::Cache::archives="+p.directory+"/archives",
-	)
-	plan, heading, nativeArchitecture := upgradePlan{}, "", p.Configuration.Lookup("APT::Architecture")
+		"--option=Dir::Etc::preferencesparts=" + p.directory,
+		"--option=Dir::Cache::archives=" + p.directory + "/archives",
+	}, arguments...)...)
+	plan := upgradePlan{downloads: map[string]string{}}
+	heading, nativeArchitecture := "", p.Configuration.Lookup("APT::Architecture")
 	for _, line := range lines {
 		if match := downloadPattern.FindStringSubmatch(line); match != nil {
 			name, _ := url.PathUnescape(match[1])
 			if architecture := match[2]; architecture != "all" && architecture != nativeArchitecture {
 				name += ":" + architecture
 			}
-			plan.downloadedNames = append(plan.downloadedNames, name)
+			plan.downloads[name] = strings.ToLower(match[3])
 		} else if !strings.HasPrefix(line, " ") {
 			heading = line
 		} else if heading == "The following packages will be REMOVED:" {
@@ -135,6 +156,7 @@ func (p UpgradePlanner) readVersions(ctx context.Context, names []string) (packa
 			last.candidateVersion = version
 		} else if match := versionPattern.FindStringSubmatch(line); match != nil && match[1] == "***" {
 			last.installedVersion, current = match[2], nil
+			last.installedPriority, _ = strconv.Atoi(match[3])
 		} else if match != nil {
 			priority, _ := strconv.Atoi(match[3])
 			last.otherVersions = append(last.otherVersions,

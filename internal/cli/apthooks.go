@@ -53,7 +53,7 @@ func newAptHookCommands() (commands []*cobra.Command) {
 	addCommand("copy-overrides", "Renew apt's copy of the peer's hold and withdrawals",
 		runForEachArchive(copyOverrides))
 	addCommand("print-savings", "Print what peers and deltas have saved since the last such line", printSavings)
-	return append(commands, newAptKeepVersionsCommand())
+	return append(commands, newAptKeepVersionsCommand(), newAptCheckPinsCommand())
 }
 
 // runForEachArchive returns a function that calls run with each archive selected, also after a failure.

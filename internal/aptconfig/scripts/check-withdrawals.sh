@@ -1,6 +1,7 @@
 #!/bin/sh
 # Written by "pkgswarm apt enable". Fails if one of the packages that apt is about to install is withdrawn,
-# or if apt's lists violate a hold. It also sees the packages that no method has handled, such as those in apt's cache.
+# if the pins of withdrawn upgrades have changed its request, or if apt's lists violate a hold.
+# It also sees the packages that no method has handled, such as those in apt's cache.
 # On a terminal it prints what peers and deltas have saved. Its argument is the process ID of apt's frontend.
 
 # read_input copies standard input to its end. nala's pipe is non-blocking, so cat fails whenever that is empty.
@@ -74,7 +75,35 @@ print_argument_paths() {
 	done
 }
 
-archives_directory='' paths=$input
+# check_pins fails if apt removes a pinned package, or takes it from another suite, only because of the pins.
+check_pins() {
+	pins=$(cat '@PINS@') &&
+		command_line=$(printf '%s\n' "$input" | LC_ALL=C sed -n '/^$/q; s/^CommandLine::AsString=//Ip') &&
+		target_release=$(printf '%s\n' "$input" | LC_ALL=C sed -n '/^$/q; s/^APT::Default-Release=//Ip') || return
+	printf '%s\n' "$actions" | {
+		needs_check=false
+		while read -r name installed_version _ version action; do
+			case $action in
+			'' | '**CONFIGURE**') continue ;;
+			'**REMOVE**') set -- "$@" "${name%%:*}-" ;;
+			*) set -- "$@" "${name%%:*}=$version" ;;
+			esac
+			case $pins in
+			*"$newline# ${name%%:*} installed $installed_version$newline"*)
+				[ "$action" != '**REMOVE**' ] && [ -z "$target_release" ] || needs_check=true
+				;;
+			esac
+		done
+		$needs_check || exit 0
+		can_start_program || {
+			echo "pkgswarm: cannot check the change of a package whose upgrade is withdrawn; raise 'ulimit'" >&2
+			exit 1
+		}
+		printf '%s\n' "$withdrawals" | '@PROGRAM@' apt check-pins -- '@ROOT@' "$command_line" "$target_release" "$@"
+	}
+}
+
+archives_directory='' actions='' paths=$input
 case $input in
 'VERSION 2'*)
 	actions=$(printf '%s\n' "$input" | LC_ALL=C sed '1,/^$/d') &&
@@ -103,6 +132,7 @@ if ! can_start_program || ! withdrawals=$(run_program print-withdrawals 2>/dev/n
 		exit 1
 	}
 fi
+[ ! -e '@PINS@' ] || check_pins || exit
 # apt's sandbox user must not replace a plain package while the hooks and dpkg read it. This follows the query, which
 # may need the directory. The hooks after dpkg and before an update return it to that user.
 case $paths in

@@ -27,6 +27,16 @@ lists_have_withdrawal() {
 	} 3<&0
 }
 
+# uses_system_lists fails if APT_CONFIG selects private lists, which say nothing about the system's upgrades.
+uses_system_lists() {
+	[ -n "$APT_CONFIG" ] || return 0
+	eval "$(apt-config shell lists_directory Dir::State::lists/d
+		APT_CONFIG='' apt-config shell default_directory Dir::State::lists/d)"
+	# shellcheck disable=SC3013,SC2154 # dash and bash have -ef. eval sets the variables.
+	[ "$lists_directory" -ef '@LISTS_DIRECTORY@' ] || [ "$lists_directory" -ef "$default_directory" ]
+}
+
+uses_system_lists || exit 0
 if [ "$1" = dpkg ]; then
 	[ -e '@PINS@' ] && has_kept_package_changed || exit 0
 fi

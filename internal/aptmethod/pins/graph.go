@@ -20,20 +20,15 @@ func (p *packageState) hasNewCandidate() bool {
 	return p.candidate != nil && (p.installed == nil || p.installed.Version != p.candidate.Version)
 }
 
-// selectPinnedVersion returns the installed package's version after a full upgrade with pins, or nil.
-func (p *packageState) selectPinnedVersion() *debian.RelatedPackage {
-	if p.installed == nil || p.isBlocked || p.candidate == nil {
-		return p.installed
-	}
-	return p.candidate
-}
-
-// packageGraph finds the candidates that need a withdrawn file. It does no I/O, and depends on no resolver's
-// heuristics, so its result holds for every frontend.
+// packageGraph finds the candidates that need a withdrawn file. It does no I/O. It takes the choice among
+// alternatives from apt's plan, and also covers the upgrades that only another frontend would make.
 type packageGraph struct {
 	nativeArchitecture string
 	installsRecommends bool
-	packages           map[string]*packageState
+	installsSuggests   bool
+	// plannedDownloads has the name of each package that a full upgrade without pins downloads.
+	plannedDownloads map[string]string
+	packages         map[string]*packageState
 	// providers maps a name to the packages of which a version has or provides it.
 	providers map[string][]*packageState
 	// relevantPackages are installed or essential, or may be installed for another of them.
@@ -173,8 +168,8 @@ func (g *packageGraph) needsBlockedPackage(state *packageState) bool {
 			return true
 		}
 	}
-	for group := range owner.Recommends.Groups() {
-		if g.installsRecommends && !g.isIgnoredRecommendation(state, group) {
+	for group := range g.listRecommendations(owner).Groups() {
+		if !g.isIgnoredRecommendation(state, group) {
 			if selectsBlocked, _ := g.followGroup(owner, group); selectsBlocked {
 				return true
 			}
@@ -183,12 +178,41 @@ func (g *packageGraph) needsBlockedPackage(state *packageState) bool {
 	return false
 }
 
+// listRecommendations returns the optional relations of version that apt installs.
+func (g *packageGraph) listRecommendations(version *debian.RelatedPackage) (relations debian.RelationField) {
+	if g.installsRecommends {
+		relations = version.Recommends
+	}
+	if g.installsSuggests {
+		relations += "," + version.Suggests
+	}
+	return relations
+}
+
+// isRejectedByPlan reports whether apt's plan has the version owner, but not the candidate of provider.
+func (g *packageGraph) isRejectedByPlan(owner *debian.RelatedPackage, provider *packageState) bool {
+	_, hasOwner := g.plannedDownloads[g.formatName(owner)]
+	_, hasProvider := g.plannedDownloads[provider.name]
+	return hasOwner && !owner.IsInstalled && !hasProvider
+}
+
+// selectPinnedVersion returns the version of an installed provider beside owner after an upgrade with pins, or nil.
+func (g *packageGraph) selectPinnedVersion(
+	owner *debian.RelatedPackage, provider *packageState,
+) *debian.RelatedPackage {
+	if provider.installed == nil || provider.isBlocked || provider.candidate == nil ||
+		g.isRejectedByPlan(owner, provider) {
+		return provider.installed
+	}
+	return provider.candidate
+}
+
 // isIgnoredRecommendation reports whether the installed version has a part of group as an unmet recommendation.
 func (g *packageGraph) isIgnoredRecommendation(state *packageState, group []debian.Relation) bool {
 	if state.installed == nil {
 		return false
 	}
-	for earlierGroup := range state.installed.Recommends.Groups() {
+	for earlierGroup := range g.listRecommendations(state.installed).Groups() {
 		if slices.ContainsFunc(earlierGroup, func(earlier debian.Relation) bool {
 			return slices.ContainsFunc(group, func(later debian.Relation) bool { return later.Name == earlier.Name })
 		}) {
@@ -199,7 +223,7 @@ func (g *packageGraph) isIgnoredRecommendation(state *packageState, group []debi
 }
 
 // followGroup finds the new packages that apt may select for group: the providers of its first available alternative.
-// needsKept is set if there are none, and the candidate of a kept package would satisfy it.
+// needsKept is set if the candidate of a kept package would satisfy an earlier one.
 func (g *packageGraph) followGroup(
 	owner *debian.RelatedPackage, group []debian.Relation,
 ) (selectsBlocked, needsKept bool) {
@@ -207,10 +231,11 @@ func (g *packageGraph) followGroup(
 		return false, false
 	}
 	for _, relation := range group {
-		isAvailable := false
+		isAvailable, hasEarlierKept := false, needsKept
 		for _, provider := range g.providers[relation.Name] {
 			switch {
 			case !g.satisfiesDependency(provider.candidate, owner, relation):
+			case !hasEarlierKept && g.isRejectedByPlan(owner, provider):
 			case provider.installed != nil:
 				needsKept = true
 			default:
@@ -219,7 +244,7 @@ func (g *packageGraph) followGroup(
 			}
 		}
 		if isAvailable {
-			return selectsBlocked, false
+			return selectsBlocked, hasEarlierKept
 		}
 	}
 	return false, needsKept
@@ -229,7 +254,7 @@ func (g *packageGraph) followGroup(
 func (g *packageGraph) isSatisfiedWithPins(owner *debian.RelatedPackage, group []debian.Relation) bool {
 	return slices.ContainsFunc(group, func(relation debian.Relation) bool {
 		return slices.ContainsFunc(g.providers[relation.Name], func(provider *packageState) bool {
-			return g.satisfiesDependency(provider.selectPinnedVersion(), owner, relation)
+			return g.satisfiesDependency(g.selectPinnedVersion(owner, provider), owner, relation)
 		})
 	})
 }

@@ -29,6 +29,31 @@ func buildGraph(t *testing.T, paragraphs []string) *packageGraph {
 	return graph
 }
 
+func TestPlanDecidesAmongAlternatives(t *testing.T) {
+	// The candidates of kept and new are withdrawn. The plan has a, and plannedName.
+	common := []string{"kept 1", "kept 2", "new 2", "a 1", "substitute 2", "library 1", "library 2"}
+	for _, test := range []struct {
+		relation, plannedName string
+		isBlocked             bool
+	}{
+		{"Depends: new | substitute", "substitute", false},
+		{"Depends: substitute | new", "new", true},
+		{"Depends: library (>= 2) | new", "new", true},
+		{"Depends: library (>= 2) | new", "library", false},
+		{"Depends: kept (>= 2) | substitute", "kept", true},
+		{"Depends: kept (>= 2) | substitute", "substitute", false},
+		{"Recommends: kept (>= 2) | new", "kept", true},
+	} {
+		graph := buildGraph(t, append(slices.Clone(common), "a 2;"+test.relation))
+		graph.plannedDownloads = map[string]string{"a": "", test.plannedName: ""}
+		graph.blockCandidates(func(hash string) bool { return hash == "kept" || hash == "new" })
+		if actual := graph.packages["a"].isBlocked; actual != test.isBlocked {
+			t.Errorf("%q with %s: isBlocked of a: expected %t, actual %t",
+				test.relation, test.plannedName, test.isBlocked, actual)
+		}
+	}
+}
+
 func TestOnlyCandidatesThatNeedAWithdrawnFileAreBlocked(t *testing.T) {
 	// The candidates of kept and new are withdrawn.
 	common := []string{"kept 1", "kept 2", "new 2", "a 1", "substitute 2"}
@@ -41,7 +66,7 @@ func TestOnlyCandidatesThatNeedAWithdrawnFileAreBlocked(t *testing.T) {
 		{[]string{"a 2;Depends: kept (>= 2)"}, true},
 		{[]string{"a 2;Pre-Depends: kept:any (>>1)"}, true},
 		{[]string{"a 2;Depends: kept (>= 3)"}, false},
-		{[]string{"a 2;Depends: kept (>= 2) | substitute"}, false},
+		{[]string{"a 2;Depends: kept (>= 2) | substitute"}, true},
 		{[]string{"a 2;Depends: new | substitute"}, true},
 		{[]string{"a 2;Depends: substitute | new"}, false},
 		{[]string{"a 2;Depends: new | kept"}, false},

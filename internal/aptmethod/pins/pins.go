@@ -34,6 +34,8 @@ func KeepVersions(ctx context.Context, system aptconfig.System, isWithdrawn func
 	if err != nil {
 		return nil, err
 	}
+	// Without a plan, the graph assumes that apt selects the first available alternative.
+	graph.plannedDownloads, _ = planner.ListDownloads(ctx, "dist-upgrade")
 	graph.blockCandidates(isWithdrawn)
 	var keptPackages []KeptPackage
 	var keptNames, upgradableNames []string
@@ -59,6 +61,7 @@ func KeepVersions(ctx context.Context, system aptconfig.System, isWithdrawn func
 func readGraph(ctx context.Context, planner aptconfig.UpgradePlanner) (*packageGraph, error) {
 	configuration := planner.Configuration
 	graph := newPackageGraph(configuration.Lookup("APT::Architecture"), configuration.InstallsRecommends())
+	graph.installsSuggests = configuration.InstallsSuggests()
 	statusFile, err := os.Open(configuration.LocateStatus())
 	if err != nil {
 		return nil, err
@@ -90,9 +93,7 @@ func listWithdrawnUpgrades(
 		if isWithdrawn(listed.SHA256) && state != nil && state.installed != nil && state.hasNewCandidate() &&
 			listed.Version != state.candidate.Version &&
 			debian.CompareVersions(listed.Version, state.installed.Version) > 0 {
-			upgrades = append(upgrades, aptconfig.ExcludedVersion{
-				Name: state.name, Version: listed.Version, InstalledVersion: state.installed.Version,
-			})
+			upgrades = append(upgrades, aptconfig.ExcludedVersion{Name: state.name, Version: listed.Version})
 		}
 	}
 	err = planner.QueryCache(ctx, func(output io.Reader) error { return debian.ReadRelatedPackages(output, visit) },

@@ -15,7 +15,7 @@ type RelatedPackage struct {
 	SHA256                   string
 	IsInstalled, IsEssential bool
 	// Depends includes Pre-Depends, and Conflicts includes Breaks.
-	Depends, Recommends, Conflicts, Provides RelationField
+	Depends, Recommends, Suggests, Conflicts, Provides RelationField
 }
 
 // RelationField is the value of a field such as Depends.
@@ -28,7 +28,7 @@ type Relation struct{ Name, Architecture, Operator, Version string }
 func ReadRelatedPackages(content io.Reader, visit func(*RelatedPackage)) error {
 	fieldNames := []string{
 		"Package", "Version", "Architecture", "Multi-Arch", "SHA256", "Status", "Essential",
-		"Pre-Depends", "Depends", "Recommends", "Breaks", "Conflicts", "Provides",
+		"Pre-Depends", "Depends", "Recommends", "Breaks", "Conflicts", "Provides", "Suggests",
 	}
 	return scanParagraphs(content, fieldNames, func(values [][]byte) error {
 		visit(&RelatedPackage{
@@ -39,6 +39,7 @@ func ReadRelatedPackages(content io.Reader, visit func(*RelatedPackage)) error {
 			Recommends: RelationField(values[9]),
 			Conflicts:  RelationField(string(values[10]) + "," + string(values[11])),
 			Provides:   RelationField(values[12]),
+			Suggests:   RelationField(values[13]),
 		})
 		return nil
 	})
