@@ -40,10 +40,26 @@ random graphs of 7 packages: with `Breaks`, apt 2.6 got no pins in 46 of 93, bec
 
 A candidate is blocked if it is withdrawn, if apt would install a blocked package for it, or if it is incompatible with the installed version of
 a blocked package. The repeated plans for removals are gone. One plan remains, as the check of the pins.
-Where several packages provide a new virtual dependency, one blocked provider blocks it, because frontends choose differently.
 The first version, which compared plans, is in f6a9f37a.
 
+## Relations and a plan
+
+A model tester showed that the relations alone guess apt's choice wrongly: beside a held package, an alternative that cannot be installed, or several providers.
+And no check at the update can foresee a later request: for a new package that breaks the kept version, apt removed the kept package with exit code 0.
+
+| Option | Result |
+|---|---|
+| Imitate holds, installability and provider order | Not built. It would be a second resolver. |
+| Take the choice among alternatives from the plan of a full upgrade without pins | Chosen. Four of the five shapes pass. An upgrade that this plan omits still uses the first available alternative, and any of its providers. |
+| Pin a withdrawn recommendation, for the fifth shape, `--no-install-recommends` | Not built. A plain upgrade would omit the recommendation for good. The pins cannot depend on a later command line, so this stays open. |
+| Refuse every removal of a kept package beside an installation | Not built. It would refuse a package that conflicts with every version. |
+| Before dpkg, plan the same installations without pins, and refuse if that upgrades the removed package | Chosen. A second plan has only the packages on the command line, because apt may add a replacement that conflicts with the kept package. |
+| Leave backports without a pin, so that `-t` works | Chosen. An installed version that no suite lists has their priority of 100, so it gets 101; a later version of an ordinary suite still outranks that. |
+
 ## Cost
+
+The plan without pins adds one run of `apt-get` to an update whose lists have a withdrawn file. The check before dpkg adds up to two, and only if a pinned package is removed, or installed with a target release.
+Neither was timed, and the figures below precede them.
 
 With 60,000 packages and a kept one, on apt 3 and a loaded host, the hook took 1.4 to 2.0 s, and 1.2 to 1.6 s when it compared plans (8 runs each).
 
