@@ -32,7 +32,8 @@ func newAptKeepVersionsCommand() *cobra.Command {
 			}
 			for _, kept := range keptPackages {
 				fmt.Fprintf(command.ErrOrStderr(), "pkgswarm: %s stays at %s, because its upgrade needs %s\n",
-					kept.Name, cmp.Or(kept.InstalledVersion, "(none)"), describeWithdrawnFile(quotedReasons[kept.CandidateHash]))
+					kept.Name, cmp.Or(kept.InstalledVersion, "(none)"),
+					describeWithdrawnFile(quotedReasons[kept.CandidateHash]))
 			}
 			return nil
 		},

@@ -82,7 +82,8 @@ func FindSideEffect(
 func (t Transaction) selectRequested(installations []string) []string {
 	cutName := func(word string) string { return word[:strings.IndexAny(word+"=", "=/:")] }
 	return slices.DeleteFunc(slices.Clone(installations), func(installation string) bool {
-		return !slices.ContainsFunc(t.Arguments, func(word string) bool { return cutName(word) == cutName(installation) })
+		name := cutName(installation)
+		return !slices.ContainsFunc(t.Arguments, func(word string) bool { return cutName(word) == name })
 	})
 }
 
