@@ -35,6 +35,7 @@ The origin's bytes include its copies to the replicas. Every upgrade finished wi
 - **Waiting for others.** The fault-free storm takes 4.5 times its limit. Its peers sent 1.0 GB in the first 5 s, and 9.3 GB in the next 5 s: a file of 1 MB has few pieces,
   so its holders multiply only by doubling, and uplinks of 2 to 4 Mbit/s need 2 to 4 s for each copy. The simulator, which has no processors, is no faster. Time on disk was not measured.
 - **The last ones** ran on slow machines: of the last 60 prefetches, 43 and 53 were on two machines at 85 to 97% CPU in the storms without a tracker fault.
+- A few machines exceeded the benchmarks' limit of 95% CPU in every storm, so the last 1% are not valid times.
 - Real peers follow the simulator, whose larger demand explains its longer times. The tracker fault's column is not a valid time, because the machines were nearly saturated.
 
 ## The restart of all trackers misses its limit

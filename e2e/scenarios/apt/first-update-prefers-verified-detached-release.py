@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P6, and design.md: the peer's release is preferred only if it verifies "with that source's keyring where apt verifies it".
+"""P6: the peer's release is preferred only if it verifies "with that source's keyring where apt verifies it".
 
 Trigger: the source is named with --archive-url, has no trusted=yes, and has a detached signature. The machine has no lists.
 The swarm's newest Release is signed with a key that the machine lacks; the mirror still has the earlier, valid one.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P6; design.md: apt gets the peer's release only if the generation has every index that the machine's sources select.
+"""P6: apt gets the peer's release only if the generation has every index that the machine's sources select.
 
 The swarm is `serve --architecture amd64`. apt's mirror is healthy, and one release behind. apt's lists are the mirror's.
 Trigger: "dpkg --add-architecture i386 && apt-get update". With --no-lists, that is the machine's first update, as in a container image.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P6, and design.md: "apt gets the peer's release only if apt can finish with it".
+"""P6: "apt gets the peer's release only if apt can finish with it".
 
 Trigger: nala is installed, and the mirror lags one publish. It answers 503 during one `apt-get update`, and then recovers.
 With --installed-later, the mirror never fails, but nala is installed only after an update that went ahead.

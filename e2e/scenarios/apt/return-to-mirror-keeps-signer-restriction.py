@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Only the archive's key decides what apt installs; design.md: "The mirror's release is verified first".
+"""Only the archive's key decides what apt installs: "The mirror's release is verified first".
 
 apt derives two protections from its present lists: the Signed-By field of the release file, and that a signed source stays signed.
 Trigger: the lists are ahead, and the origin is unreachable. The mirror then serves a forged suite, signed with another repository's key

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P6; design.md: apt gets the peer's release only if the generation has every index that the machine's sources select.
+"""P6: apt gets the peer's release only if the generation has every index that the machine's sources select.
 
 The swarm is `serve --architecture amd64`, and the upstream also has i386. apt's mirror is healthy, and one release behind. There is no hold.
 Trigger: after an update has put the lists ahead, the owner runs "dpkg --add-architecture i386" and updates.

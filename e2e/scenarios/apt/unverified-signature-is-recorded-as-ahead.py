@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""design.md: "Every path that puts lists ahead records that"; P6: "apt disable" leaves lists with which stock apt works.
+"""Every path that puts lists ahead records that; P6: "apt disable" leaves lists with which stock apt works.
 
 The archive is signed. The machine lacks its key, so the source has trusted=yes, and --archive-url names it.
 Trigger: an update puts the lists ahead of the mirror, and the owner runs "pkgswarm apt disable". With --outage, the origin stops instead.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Nothing deletes what it does not own (design.md), P3: `leave --apt-root IMAGE` changes only that image.
+"""Nothing deletes what it does not own, P3: `leave --apt-root IMAGE` changes only that image.
 
 Trigger: an image has joined the archive "company" in a chroot. The machine has a stopped peer of the same archive, at the default path.
 The machine's root runs `leave --apt-root IMAGE --name company`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""design.md: "No removal crosses a mount."
+"""No removal crosses a mount.
 
 Trigger: /etc/pkgswarm/archives/company is a bind mount of the operator's configuration repository, and the package is purged.
 Expected: the repository keeps its files, as it does after `leave`. The control only removes the package.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Nothing deletes what it does not own (design.md): a purge keeps the operator's files in an export.
+"""Nothing deletes what it does not own: a purge keeps the operator's files in an export.
 
 Trigger: /tmp fills up while postrm writes its list of the store's inodes there, so the list ends inside a line.
 Expected: the operator's file in the export stays. The control has enough space in /tmp.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Nothing deletes what it does not own (design.md): `leave` and a purge keep the operator's snapshot of an export.
+"""Nothing deletes what it does not own: `leave` and a purge keep the operator's snapshot of an export.
 
 Trigger: the operator runs `cp -al export snapshot-2027` in the state directory, which is the mirror's disk, and later purges the package.
 With --leave, `pkgswarm leave` replaces the purge. With --backup, the operator's file is catalog.db.before-upgrade.

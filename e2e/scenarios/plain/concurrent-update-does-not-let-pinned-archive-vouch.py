@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A plain form needs every source that offers the version to the running apt (DEL14, P6; design.md, "Plain packages").
+"""A plain form needs every source that offers the version to the running apt (DEL14, P6).
 
 A machine takes alpha from its distribution. A third-party archive with pkgswarm is first in its sources and is pinned to -1.
 That archive lists the distribution's alpha 2 with the same hash, and maps that hash to the plain form of a forged package.

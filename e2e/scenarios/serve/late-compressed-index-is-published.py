@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`serve` never records a temporary absence as final (design.md, "`serve` does not own its archive").
+"""`serve` never records a temporary absence as final.
 
 Trigger: the upstream has a new release, but its Packages.xz, the form that apt requests, arrives after Packages.gz and `serve`'s check.
 Expected: once the upstream is complete, the generation has the file, or the status reports the omission.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`serve` follows what apt accepts, and a first publication omits unusable entries (design.md, "`serve` does not own its archive").
+"""`serve` follows what apt accepts, and a first publication omits unusable entries.
 
 Trigger: the upstream answers 400 for by-hash paths, so that apt takes the index by its name. The variants have another defect:
 one entry of another package with a Size that is too large, or larger than any disk,

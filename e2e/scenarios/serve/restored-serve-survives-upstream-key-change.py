@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A missing or old local record never removes a published suite or returns it to an older release (SRV3, SRV4, design.md).
+"""A missing or old local record never removes a published suite or returns it to an older release (SRV3, SRV4).
 
 `serve` follows "stable" and "updates", and has two replicas and separate trackers. The upstream replaces its signing key, and the
 operator the keyring. `serve` then loses its disk.

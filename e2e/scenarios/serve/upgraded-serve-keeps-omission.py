@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A later release waits only for an entry that the published one does not already omit (design.md), also after an upgrade.
+"""A later release waits only for an entry that the published one does not already omit, also after an upgrade.
 
 The release lists binary-all/Packages with No-Support-for-Architecture-all, as Debian's does, and the mirror lacks that index.
 Trigger: the previous release of `serve`, which omits the index, publishes the suite and is upgraded. The upstream then has a fix.

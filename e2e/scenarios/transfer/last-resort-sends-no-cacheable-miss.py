@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P6, design.md: a lagging mirror is asked "once for each file, with a unique query and Cache-Control: no-store".
+"""P6: a lagging mirror is asked "once for each file, with a unique query and Cache-Control: no-store".
 
 Trigger: the origin is down, a client waits for a new package, and the lagging mirror answers HEAD with 405.
 Expected: no request for the missing package has apt's cache key, because a CDN would keep the 404 for stock apt.

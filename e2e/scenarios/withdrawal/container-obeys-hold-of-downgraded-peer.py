@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Nodes of the previous release work in the swarm, and a downgrade to it works (design.md); a container obeys its host's hold (HW13).
+"""Nodes of the previous release work in the swarm, and a downgrade to it works; a container obeys its host's hold (HW13).
 
 A container has the current program, and cannot see the state directory.
 Trigger: the host's peer is downgraded to the previous release. It keeps its state directory and its key. It is then put on hold,

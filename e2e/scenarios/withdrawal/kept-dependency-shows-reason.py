@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""design.md: a withdrawn candidate stays at its version, and "any other request for the file fails with the reason".
+"""A withdrawn candidate stays at its version, and "any other request for the file fails with the reason".
 
 Trigger: the upgrade of the installed `faulty` is withdrawn. The user installs `application`, which needs that upgrade, or downloads `faulty`.
 Expected: the output has the publisher's reason, as in 0.3.0. In the control, `faulty` is not installed.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""apt's method and hooks read only regular files of up to 16 MiB in the peer's state directory (security.md; design.md, "checks its type and size").
+"""apt's method and hooks read only regular files of up to 16 MiB in the peer's state directory (security.md).
 
 Trigger: the peer's user extends apt-withdrawn to a sparse file of 64 GiB. apt runs under `ulimit -v 1000000`, so the scripts read that file.
 Expected: the installation ends within 60 s. The control has the same limit, and leaves the file as it is.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""design.md: a downgrade to the previous release works, and an undo and `apt disable` end the pins of a withdrawn candidate.
+"""A downgrade to the previous release works, and an undo and `apt disable` end the pins of a withdrawn candidate.
 
 Trigger: while the upgrade of `base` is withdrawn, the pkgswarm package is rolled back to 0.3.0. The publisher undoes the withdrawal.
 Expected: the candidate is version 2 after an update, and after the purge of pkgswarm. The control reinstalls the current package.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""design.md: a node that cannot know that it is current first asks before it delivers a file, also after a cut.
+"""A node that cannot know that it is current first asks before it delivers a file, also after a cut.
 
 Trigger: the peer's packets are dropped, and the publisher withdraws a stored package. An HTTP client requests another package,
 whose confirmation times out. The cut ends, and 0.1 s later the client requests the withdrawn package. All servers answer at once.

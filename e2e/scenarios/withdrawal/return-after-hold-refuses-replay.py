@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""design.md: the mirror's release to which the lists return "is no older than any that this source has given".
+"""The mirror's release to which the lists return "is no older than any that this source has given".
 
 Trigger: the mirror has given release 3 while the swarm had release 2. A hold replaces the lists with release 2, and ends.
 The origin then stops, and the mirror replays release 1.

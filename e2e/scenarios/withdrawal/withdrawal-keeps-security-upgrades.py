@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P6, and design.md's row about a withdrawn candidate, for unattended-upgrade with only the security suite allowed.
+"""P6, and the rule for a withdrawn candidate, for unattended-upgrade with only the security suite allowed.
 
 `security` has version 2 of `faulty` and of `other`, and `updates` has version 3 of `faulty`.
 Trigger: version 3 is withdrawn, which unattended-upgrade would never select. Expected: both packages get version 2, as with stock apt.

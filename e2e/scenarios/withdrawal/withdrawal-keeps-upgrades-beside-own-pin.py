@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""design.md: an installed package whose candidate is withdrawn stays at its version, and the other upgrades proceed.
+"""An installed package whose candidate is withdrawn stays at its version, and the other upgrades proceed.
 
 Trigger: /etc/apt/preferences, which apt reads before preferences.d, gives `faulty` from the archive the priority 900.
 Expected: `apt-get upgrade` installs the upgrade of `other`. The control has no such file.

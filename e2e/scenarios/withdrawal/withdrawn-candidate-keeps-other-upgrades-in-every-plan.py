@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""design.md: "An installed package whose candidate is withdrawn stays at its version, and the other upgrades proceed."
+"""An installed package whose candidate is withdrawn stays at its version, and the other upgrades proceed.
 
 Trigger: version 2 of `faulty` is withdrawn before the update, and
 - by default, version 2 of `library` has "Breaks: faulty (<< 2)", and version 2 of `user` needs it;

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""design.md: one withdrawal does not stop the other upgrades.
+"""One withdrawal does not stop the other upgrades.
 
 Trigger: the upgrade of `application` newly recommends `faulty`, which is withdrawn. With --alternative it needs `faulty | substitute`.
 Expected, on apt 2.6 and apt 3: `apt upgrade` installs the upgrade of `other`. The control withdraws nothing.
