@@ -140,6 +140,7 @@ Codes such as B9 or R8, here and in the names of the recorder's rules, numbered 
 | [publish-cost](publish-cost.md) | A publish that costs its change | |
 | [replicas](replicas.md) | When a replica counts | |
 | [one-copy-publish](one-copy-publish.md) | A publish waits only for the copies that a majority needs | |
+| [speed-after-0.3.0](speed-after-0.3.0.md) | The speed targets against 0.3.0, and what stands in the way of each miss | |
 | [expiry-at-content-servers](expiry-at-content-servers.md) | What a node knows about an expiry that it has missed | |
 | [countersigned-withdrawals](countersigned-withdrawals.md) | Withdrawals that outlive their signing key | |
 | [second-rotation-of-a-day](second-rotation-of-a-day.md) | The epoch of a second rotation in one day | |

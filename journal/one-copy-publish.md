@@ -41,6 +41,23 @@ The table predates these two fixes. After them, at a load of 430, the five cases
 
 In the reference storm, whose paths have delay, a publish still takes [1.6 to 1.8 times one copy](speed-after-0.3.0.md#the-publish-and-the-storm-with-replicas).
 
+## On a path with delay and loss
+
+The [benchmark](speed-after-0.3.0.md) then showed 1.6 to 1.8 times one copy in the storm, not 1.2. A trace of the samples in `storm --replicas 2 --seed 11` (31 MB over 25 Mbit/s, so 10.3 s) had two causes.
+
+- After a loss, acknowledged bytes arrive in bursts of up to three times the link's rate, so a mean of two samples ended nearly every yield after 0.6 s. The mean now has six.
+- A yielding connection kept sending from its socket's buffer for 1.5 s. `TCP_NOTSENT_LOWAT` now limits that to 64 KiB.
+
+Together they took that publish from 20.1 s to 19.5 and 17.7 s, in single runs on a busy host. They were not measured separately, and the benchmark was not repeated.
+In the last trace the yield held, and the rest of the excess was:
+
+| Seconds | Cause |
+|---|---|
+| About 3 | The first seconds, in which both replicas' connections recover from losses. Probably they keep the windows of the harness's unshaped earlier publishes. |
+| 1.5 | The last file, on one connection whose window is still an eighth of the link |
+| 1.5 | A second round for the index objects, beside the other replica |
+| 1 | The scan, and the commit's round trips |
+
 ## Costs
 
 - If a leader fails, the others have lost the time for which they yielded.
@@ -48,4 +65,4 @@ In the reference storm, whose paths have delay, a publish still takes [1.6 to 1.
 - A replica that is incomplete at the commit also downloads the live files itself, beside the origin's copy. For one large file, it is
   complete a quarter later than before, and the origin sends 2.6 copies instead of 2.1. Letting its own download wait was rejected: that download
   is what completes a replica whose path from the origin is slow.
-- Where the origin's link is not the limit, each attempt to yield pauses the other replicas for 0.6 s, at most every 10 s in a long copy.
+- Where the origin's link is not the limit, each attempt to yield pauses the other replicas for 1.8 s, at most every 30 s in a long copy.

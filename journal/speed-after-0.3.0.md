@@ -76,7 +76,7 @@ The limit adds the wire time and the 5 s of starts, as in [where-the-time-goes.m
 
 **In the way:** the publish is 9 to 11 s of the 15 to 17 s above the limit. At the time of one copy, the storm would be at 1.22, 1.14 and 1.17 times its limit.
 
-**The cause is not traced.** [On loopback](one-copy-publish.md), an earlier commit of this design took 1.15 to 1.25 times one copy with headers. This storm adds round trips of 40 to 150 ms and a queue of 100 ms in a router.
+A [later trace](one-copy-publish.md#on-a-path-with-delay-and-loss) found the causes, and two of them are fixed but not in these figures. [On loopback](one-copy-publish.md), an earlier commit of this design took 1.15 to 1.25 times one copy with headers. This storm adds round trips of 40 to 150 ms and a queue of 100 ms in a router.
 The origin and the replicas sent each other 181, 132 and 158 MB by the end of the run, against 143, 150 and 123 MB with 30708f76. Two copies are 94, 85 and 79 MB.
 That counter includes the frames that a queue drops, so it does not separate losses from repeated files.
 

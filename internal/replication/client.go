@@ -47,6 +47,7 @@ func newClient(identity *transport.Identity, replica index.Replica) client {
 			return nil, fmt.Errorf("%w: expected key %s, actual %s", transport.ErrUnexpectedIdentity,
 				replica.PublicKey, actualKey)
 		}
+		_ = conn.LimitUnsentBytes(maxUnsentSize) // Without it, an upload only yields later.
 		return batchingConn{conn}, nil
 	}
 	return client{transport: &http.Transport{

@@ -20,12 +20,16 @@ import (
 const (
 	// rateInterval is the length of one sample of the uploads' rates.
 	rateInterval = 300 * time.Millisecond
+	// meanSampleCount is the number of samples in a mean rate. After a loss, acknowledgements arrive in bursts.
+	meanSampleCount = 6
+	// maxUnsentSize limits what a connection still sends from its socket's buffer after it has begun to yield.
+	maxUnsentSize = 64 << 10
 	// maxSteadyGrowth is the factor between two samples below which an upload has left TCP's slow start.
 	maxSteadyGrowth = 1.4
 	// minYieldGain is the factor by which the leading uploads must be faster than they were beside the others.
 	minYieldGain = 1.2
 	// maxConcurrentSampleCount limits the samples between two attempts to yield.
-	maxConcurrentSampleCount = 32
+	maxConcurrentSampleCount = 100
 	// A yielding request sends yieldSize bytes in each yieldInterval, so that neither end times out.
 	yieldSize     = 1 << 10
 	yieldInterval = time.Second
@@ -48,8 +52,10 @@ type upload struct {
 	// hasStartedFetch and hasCompletedFetch are set by the first such fetch.
 	hasStartedFetch, hasCompletedFetch atomic.Bool
 
-	// Guarded by priorities.mutex. The rates are in bytes for each sample.
-	lastCount, rate, previousRate int64
+	// Guarded by priorities.mutex.
+	lastCount int64
+	// rates holds the bytes of the last meanSampleCount samples, the newest last.
+	rates []int64
 	// pendingHashes holds the contents that the replica still lacks.
 	pendingHashes map[index.Hash]bool
 }
@@ -114,15 +120,17 @@ func (p *uploadPriorities) recordSample(leaderCount int) {
 	isSteady := true
 	for _, sampled := range p.uploads {
 		count := sampled.member.passMeter.Count()
-		sampled.previousRate, sampled.rate, sampled.lastCount = sampled.rate, count-sampled.lastCount, count
-		isSteady = isSteady && float64(sampled.rate) <= maxSteadyGrowth*float64(sampled.previousRate)
+		rate, previousCount := count-sampled.lastCount, len(sampled.rates)
+		isSteady = isSteady && previousCount > 0 &&
+			float64(rate) <= maxSteadyGrowth*float64(sampled.rates[previousCount-1])
+		sampled.rates, sampled.lastCount = append(sampled.rates[max(0, previousCount+1-meanSampleCount):], rate), count
 	}
 	p.sampleCount++
 	switch {
 	case len(p.uploads) <= leaderCount:
 	case p.concurrentRate > 0:
 		// The sum includes the yielding uploads, whose socket buffers drain first.
-		if p.sampleCount > 1 && float64(sumRates(p.uploads)) < minYieldGain*float64(p.concurrentRate) {
+		if p.sampleCount >= meanSampleCount && float64(sumRates(p.uploads)) < minYieldGain*float64(p.concurrentRate) {
 			p.cancelSlowFetches()
 			p.resumeUploads(p.computeRetrySampleCount())
 		}
@@ -143,11 +151,10 @@ func (p *uploadPriorities) cancelSlowFetches() {
 
 // computeRetrySampleCount doubles the pause after each attempt that has failed at once.
 func (p *uploadPriorities) computeRetrySampleCount() int {
-	const minUsefulSampleCount = 4
-	if p.sampleCount >= minUsefulSampleCount {
-		return 0
+	if p.sampleCount >= 2*meanSampleCount {
+		return meanSampleCount
 	}
-	return min(max(2*p.minConcurrentSampleCount, 2), maxConcurrentSampleCount)
+	return min(max(2*p.minConcurrentSampleCount, meanSampleCount), maxConcurrentSampleCount)
 }
 
 // selectLeaders lets all uploads yield but the leaderCount that will end first. The caller holds mutex.
@@ -157,7 +164,7 @@ func (p *uploadPriorities) selectLeaders(leaderCount int) {
 			return float64(1 << 62)
 		}
 		remainingBytes := min(candidate.member.remainingBytes.Load(), max(candidate.endCount-candidate.lastCount, 1))
-		return float64(remainingBytes) / float64(candidate.rate+candidate.previousRate+1)
+		return float64(remainingBytes) / float64(sumRates([]*upload{candidate})+1)
 	}
 	slices.SortStableFunc(p.uploads, func(left, right *upload) int {
 		return cmp.Compare(estimateEnd(left), estimateEnd(right))
@@ -173,10 +180,12 @@ func (p *uploadPriorities) selectLeaders(leaderCount int) {
 	p.changes.NotifyAll()
 }
 
-// sumRates returns the mean of the last two samples, because acknowledgements arrive in bursts.
+// sumRates returns the sum of the mean rates, in bytes for each sample.
 func sumRates(uploads []*upload) (rate int64) {
 	for _, summed := range uploads {
-		rate += (summed.rate + summed.previousRate) / 2
+		for _, sample := range summed.rates {
+			rate += sample / int64(len(summed.rates))
+		}
 	}
 	return rate
 }

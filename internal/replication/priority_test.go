@@ -52,7 +52,7 @@ func TestUploadsYieldOnlyWhileThatSpeedsUpTheMajority(t *testing.T) {
 		"shared link":       {[]int64{1000, 1000}, []int64{0, 980}},
 		"four replicas":     {[]int64{1000, 1000, 1000, 1000}, []int64{0, 0, 490, 490}},
 		"slow replica":      {[]int64{50, 1000}, []int64{40, 940}},
-		"independent links": {[]int64{300, 300}, []int64{260, 300}},
+		"independent links": {[]int64{300, 300}, []int64{250, 300}},
 		"hung replica":      {[]int64{0, 1000}, []int64{0, 1000}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,8 +75,8 @@ func TestYieldingUploadLeadsOnceTheLeaderHangs(t *testing.T) {
 	}
 	previousBytes := model.sentBytes[1]
 	model.runSamples(20, 1000, []int64{0, 1000})
-	if sentBytes := model.sentBytes[1] - previousBytes; sentBytes < 18_000 {
-		t.Errorf("bytes of the second upload: expected at least 18000, actual %d", sentBytes)
+	if sentBytes := model.sentBytes[1] - previousBytes; sentBytes < 17_000 {
+		t.Errorf("bytes of the second upload: expected at least 17000, actual %d", sentBytes)
 	}
 }
 

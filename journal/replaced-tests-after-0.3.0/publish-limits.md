@@ -8,3 +8,4 @@
 | `silent-tracker-does-not-delay-download.py`, `start-in-large-swarm-queries-few-mirrors.py` | They repeat an attempt only after a measured stall of the host. | [The review](review-limits.md) rejected taking the best of several attempts. |
 | `long-round-trip-causes-few-duplicates.py`, `stale-mirror-hides-no-withdrawal.py` | They need an idle host. | Both depend on timeouts of about a second. No limit changed. |
 | `update-of-one-source-keeps-other-lists.py`, `reset-lists-accept-archive-before-signing.py` | The set-up repeats its update until the lists are ahead. | A loaded origin can miss the probe's 0.8 s. |
+| `priority_test.go`, which is in no release | **Looser:** a follower on an independent link gets 250 of 300 instead of 260, and replaces a hung leader one sample later. | The rates are now means of six samples. |

@@ -96,6 +96,13 @@ func (c *Conn) CountTransferredBytes() int64 {
 	return int64(info.Bytes_acked + info.Bytes_received)
 }
 
+// LimitUnsentBytes makes a write wait while the socket holds more than size bytes that it has not yet sent.
+func (c *Conn) LimitUnsentBytes(size int) error {
+	return controlSocket(c.socket, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, size)
+	})
+}
+
 // IsOnLAN reports whether the remote end is a member of the site, or another host on a local network.
 func (c *Conn) IsOnLAN() bool {
 	// The round trip tells a LAN from a VPN, whose hosts share a subnet too.
