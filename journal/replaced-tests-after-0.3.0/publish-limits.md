@@ -9,3 +9,4 @@
 | `long-round-trip-causes-few-duplicates.py`, `stale-mirror-hides-no-withdrawal.py` | They need an idle host. | Both depend on timeouts of about a second. No limit changed. |
 | `update-of-one-source-keeps-other-lists.py`, `reset-lists-accept-archive-before-signing.py` | The set-up repeats its update until the lists are ahead. | A loaded origin can miss the probe's 0.8 s. |
 | `priority_test.go`, which is in no release | **Looser:** a follower on an independent link gets 250 of 300 instead of 260, and replaces a hung leader one sample later. | The rates are now means of six samples. |
+| `route-change-does-not-delay-stored-package.py` | **Looser for one sample:** the median of three machines must be below 1 s, and every exit code 0. | It failed once in CI at 1.0 s, while benchmarks and builds ran beside it and no timer was late. It compared one run with the fastest of three, so any variation of apt's own time counted as the peer's delay; that cause is inferred. Eight further runs had 0.77 to 0.84 s. A second timeout, which is the bug, gives 1.6 s on every machine. |
