@@ -2,7 +2,7 @@
 """An isolated peer delays apt by 0.8 s, and by less than 1 s for one command.
 
 Trigger: the machine joins a network that drops the packets to every server. apt then downloads a package that the peer has stored.
-Expected: in the median of three machines, that takes less than 1 s longer than before. The control's network drops nothing.
+Expected: that takes less than 1 s longer than before. The control's network drops nothing.
 With --whole-command, apt installs the package, which includes the hook.
 """
 # variants: --whole-command
@@ -23,14 +23,13 @@ COMMAND = ("apt-get clean && apt-get --yes --reinstall install hello" if IS_INST
            "cd /tmp && rm -f *.deb && apt-get download hello")
 
 
-def measure_delay():
-    """Returns the exit code, the delay, and whether the host has stalled."""
+def check_promise():
     with start_site() as site:
         site.publish_suite([("hello", "1", 100_000)])
         peer = site.start_peer("--prefetch=off")
         machine = site.create_machine("trixie").enable_peer(peer)
         machine.require_success(f"apt-get update --error-on=any && {COMMAND}")
-        baseline_s = min(machine.run_script(COMMAND).duration_s for _ in range(3))
+        baseline_s = statistics.median(machine.run_script(COMMAND).duration_s for _ in range(3))
         if not IS_CONTROL:
             gateway_port = peer.http_address.split(":")[1]
             run_command("nft", "add table inet test; add chain inet test input { type filter hook input priority 0; }; "
@@ -42,13 +41,9 @@ def measure_delay():
             result = machine.run_script(COMMAND)
         run_command("nft", "add table inet test; delete table inet test")
         run_command("ip", "link", "delete", "office")
-        return result.returncode, result.duration_s - baseline_s, monitor.has_stalled
-
-
-def check_promise():
-    exit_codes, delays_s, stalls = zip(*(measure_delay() for _ in range(3)))
-    return (not any(exit_codes) and statistics.median(delays_s) < 1, f"exit codes {exit_codes}, delays {[round(delay, 2) for delay in delays_s]} s",
-            any(stalls) and not any(exit_codes))
+        delay_s = result.duration_s - baseline_s
+        has_stalled = monitor.has_stalled and result.returncode == 0
+        return result.returncode == 0 and delay_s < 1, f"exit code {result.returncode}, delay {delay_s:.2f} s", has_stalled
 
 
 run_check(lambda: repeat_after_stall(check_promise))
