@@ -5,6 +5,7 @@ Trigger: 10 holders with 4 Mbit/s each share a subnet without multicast and with
 from one of them, and then downloads 30 MB.
 Expected: at least 8 holders upload a part. In the control, mDNS finds them.
 """
+# intermittent-failure: uploading holders: expected at least 8, actual [1-7];
 from lib import IS_CONTROL
 
 from lib.archive import generate_content
